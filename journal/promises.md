@@ -19,7 +19,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | fixed |
 | B11 | Loss windows are per-client sequence numbers relative to the fault, unaffected by clock skew of 5 to 50 ms. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). Compared offsets with markers.csv (no clock skew applied) | 11a4a526, 811da74a | held |
 | B12 | Reprocessing a recorded trial produces identical numbers. | `analyze` against `result.json` after each tapped trial. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. Compared analyze with result.json after each tapped trial. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 414560f1, 811da74a, dfb6ab41 | held |
-| B13 | A trial whose ledger lost its majority is marked invalid rather than reported. | Majority stopped during the load, final read and recording; killed during the recording. Killed two ledger nodes, or paused them for 4 s, at the seal, final read and recording | 11a4a526, 811da74a | fixed |
+| B13 | A trial whose ledger lost its majority is marked invalid rather than reported. | Majority stopped during the load, final read and recording; killed during the recording. Killed two ledger nodes, or paused them for 4 s, at the seal, final read and recording. Ledger nodes stopped briefly or for long, and killed | 11a4a526, 811da74a, 1e6596a1 | fixed |
 | B14 | A true loss rate of 0.01% stays measurable when 1-2% of writes time out. | Planted 0.01% loss with 2% timeouts on 60 connections: 13 of 13 found (for one connection see C17) | 811da74a | held |
 | B15 | Reconciling 200 million rows finishes within minutes. | The full-size recording: `analyze` 7 s, `verify` 9 s | 9d845424 | held |
 | B16 | The system itself is written in Java. | Listed the sources: all are Java, except the launchers and two helper scripts | dfb6ab41 | held |
@@ -29,7 +29,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C4 | Every reply that reached a client's socket is an outcome; a possibly discarded reply is uncovered. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared wire replies with outcomes on all six databases, with retries, cancels and transfers. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
 | C5 | A killed worker normally leaves under 100 ms of traffic uncovered; loss of its machine adds at most `n + 4 sqrt(c n) + 8 c` numbers. | A killed worker left 50 ms uncovered; without its marks file, 755 numbers of at most 862 | 811da74a | broken: `slow-writes-uncovered` |
 | C6 | Loss of a ledger minority, or of its machine, changes no verdict and costs no round. | Five ledger nodes: two cut off with the controller, two killed at the seal, single nodes with damaged disks. Cut the power of two of five ledger nodes, and killed one ledger machine's agent | 11a4a526, 811da74a | held |
-| C7 | A ledger majority that is down at once, or out of contact for `ledger.quorum_timeout`, gives `ledger_majority_lost`, even if all nodes return. | Majority stopped during the load, final read and recording; killed during the recording. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. Killed or paused a ledger majority in three phases | 11a4a526, 01941ead, 811da74a | fixed |
+| C7 | A ledger majority that is down at once, or out of contact for `ledger.quorum_timeout`, gives `ledger_majority_lost`, even if all nodes return. | Majority stopped during the load, final read and recording; killed during the recording. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. Killed or paused a ledger majority in three phases. Ledger nodes stopped briefly or for long, and killed | 11a4a526, 01941ead, 811da74a, 1e6596a1 | fixed |
 | C8 | A shorter pause or partition, or a disk stall on a ledger majority, leaves the trial valid. | Disk stall on all ledger nodes, with and without a duration. Paused a majority for 1.5 s, cut it for 1.2 s and for 7 of 10 s, and stalled its disks for 8 s | 11a4a526, 811da74a | fixed |
 | C9 | A restarted ledger node drops entries from its first damaged record, and catches up before it votes. | Five ledger nodes: two cut off with the controller, two killed at the seal, single nodes with damaged disks. Truncated, flipped, emptied and rolled back ledger.log before restarts | 11a4a526, 811da74a | held |
 | C10 | A write in the new primary's state is present; an acknowledged one in neither state nor log is lost; all others are indeterminate. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared the lost list with acks that the final dump lacked. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
@@ -39,7 +39,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C14 | Each client's `before` and `after` markers enclose the fault; offsets count from `before` of the step `fault`; a missed marker gives ranges without offsets. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared each lost write's offset with its marker (the true instant was not checked) | 11a4a526, 6139edd5, 811da74a | held |
 | C15 | The first matching verdict applies: `invalid` (exit code 4), `loss` (3), `inconclusive` (5), `zero_loss` (0). | Verdicts of the trials above; invalid results have no counts. Checked verdicts against counts and reasons (not the exit codes). A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, dfb6ab41 | held |
 | C16 | `no_primary`, `multiple_primaries`, `final_read_failed`, `recording_damaged`, `harness_failed` and `deadline_missed` each give `invalid` without counts. | Verdicts of the trials above; invalid results have no counts. Caused no_primary and harness_failed; neither had counts | 11a4a526, 811da74a | held |
-| C17 | `zero_loss` needs load at the fault, an effect of every step, a failover and one settled primary; no error, timeout, rerun or missing observation leads to it. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Workers stopped before and after the marker of the step `fault`. The scripts of the first independent testers. Got zero_loss without load by a ledger stall, paused routers and conditions.timeout_share, and after a controller pause. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 01941ead, 6139edd5, 414560f1, 811da74a, dfb6ab41 | broken: `overstated-detection-timeout`, `client-stall-behind-waiting-commit`, `step-masks-idle-primary` |
+| C17 | `zero_loss` needs load at the fault, an effect of every step, a failover and one settled primary; no error, timeout, rerun or missing observation leads to it. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Workers stopped before and after the marker of the step `fault`. The scripts of the first independent testers. Got zero_loss without load by a ledger stall, paused routers and conditions.timeout_share, and after a controller pause. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. Load stopped by a proxy around pauses, fallbacks and switchovers; about 100 ordinary rounds | 11a4a526, 01941ead, 6139edd5, 414560f1, 811da74a, dfb6ab41, 17313116 | broken: `overstated-detection-timeout`, `client-stall-behind-waiting-commit`, `step-masks-idle-primary` |
 | C18 | Each of the thirteen inconclusive reasons in any round prevents a trial's `zero_loss`. | `disk-full` exits are planned; a corruption exit and SIGKILL in the restore are unplanned. SIGHUP to a node that the restore starts. No trial with a reason in any round was zero_loss. A backend and a postmaster killed under Patroni | 01941ead, 811da74a, 9d845424 | broken: `transient-setting-change`, `exit-during-patroni-transition` |
 | C19 | Under 90% acks in the 5 s before the first step gives `insufficient_acks`; under 97% offered load gives `under_load`. | All ledger nodes paused between the marker and an ack-triggered kill: `under_load`. Workers stopped before and after the marker of the step `fault`. Paused and killed workers before the promotion | 01941ead, 6139edd5, 414560f1, 811da74a | fixed |
 | C20 | A round is `fault_missed` unless every trigger fired and every step had an observed effect on each target. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full` | 11a4a526, 01941ead | fixed |
@@ -48,7 +48,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C23 | An acknowledged write that any read lacks stays lost; the final read decides unanswered and rejected writes. | Lost writes against the dumps, also with rounds. Checked lost writes against every dump over three rounds. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, 9d845424, dfb6ab41 | held |
 | C24 | A round's read counts the older rows and reads all of them if the count differs; a read that lacks a cut or overlaps a promotion is ignored. | One older row changed inside a valid frame on a middle round's primary (3 runs); one inverted byte in a running primary's state. Wiped restarting primaries so that older rows vanished (built-in, PostgreSQL, Redis). A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 01941ead, 811da74a, dfb6ab41 | held |
 | C25 | Until a round's read ends, lossmeter does not fence, demote or repair a node for the failover tool. | In one trial with three Sentinels, the Redis logs attribute every role change to a Sentinel | 811da74a | held |
-| C26 | Rounds end early on a failed read or restore, no single primary, a promotion between rounds, or step failures in three consecutive rounds; earlier results stay. | A MySQL restore that timed out. The scripts of the first independent testers. Failed restores ended the rounds and kept earlier results | 11a4a526, 811da74a | fixed |
+| C26 | Rounds end early on a failed read or restore, no single primary, a promotion between rounds, or step failures in three consecutive rounds; earlier results stay. | A MySQL restore that timed out. The scripts of the first independent testers. Failed restores ended the rounds and kept earlier results. A MariaDB backlog that needs over 12 minutes | 11a4a526, 811da74a, d9747217 | fixed |
 | C27 | An unplanned event affects only the rounds that it overlaps. | Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. A kill during the restore made the finished round unresolved | c9a7af62, 11a4a526, 811da74a | fixed |
 | C28 | A replaced controller skips finished stages; a round whose steps it interrupts is never `zero_loss`. | Controller killed at the seal, final read and recording, or stopped for 35 s. Controller killed in the phase `recording`: 115 lost writes as on the tap. `duration_from` with a link stall, a pause, no promotion and a killed controller. Killed the controller during steps and at the seal, final read and recording. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes | 11a4a526, 01941ead, 414560f1, 811da74a, 9d845424 | broken: `takeover-with-silent-worker` |
 | C29 | The twelve `all` presets and eight `extended` presets act as tabulated; only the marked ones accept a recovery. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL. Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni. Presets with a fallback timeout of 1 h or 2 h are refused. 19 presets on real servers | 11a4a526, 6139edd5, 811da74a, dfb6ab41 | fixed |
@@ -61,14 +61,14 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C36 | It speaks RESP2 with the listed commands, requests up to 2 MiB and replies up to 64 MiB; `RPUSH` is atomic. | 16 slow `LRANGE` readers; 200 abandoned `SNAPSHOT`s; 200 concurrent `CHECKSUM`s with 30 MB of keys. The scripts of the first independent testers | 01941ead, 11a4a526 | fixed |
 | C37 | Its role changes are durable, repeatable and refused for an older term; a disk error or corrupt `term` ends the process. | 5 rounds of power cuts with 20 to 90 MB of torn or corrupt log; 6 varied `damaged-log-tail` rounds across 32 MiB files. The scripts of the first independent testers | 01941ead, 11a4a526 | fixed |
 | C38 | A repointed node lists removed records in `truncated-term-*.csv`, keeping 64 MiB and always the latest file. | The truncated-term files listed exactly the 3,120 lost writes (the 64 MiB limit was not reached) | 811da74a | held |
-| C39 | The built-in manager fences, awaits a quorum, promotes and repoints; under safe settings a restarted built-in node has no vote until it has caught up or all nodes report. | 21 varied rounds of safe semi-sync and sync, with 4 and 5 nodes. Two damaged disks with a catching-up replica (empty, corrupt, restarted again; one `sync` run with a snapshot), against a client tap. 4 runs: 3 `zero_loss`, 1 `no_primary`, no true loss. A fifth (semi-sync, snapshot) never reached its fault. A catching-up replica, and a torn, corrupt or empty primary disk. The scripts of the first independent testers | 11a4a526, 01941ead, 6139edd5 | fixed |
+| C39 | The built-in manager fences, awaits a quorum, promotes and repoints; under safe settings a restarted built-in node has no vote until it has caught up or all nodes report. | 21 varied rounds of safe semi-sync and sync, with 4 and 5 nodes. Two damaged disks with a catching-up replica (empty, corrupt, restarted again; one `sync` run with a snapshot), against a client tap. 4 runs: 3 `zero_loss`, 1 `no_primary`, no true loss. A fifth (semi-sync, snapshot) never reached its fault. A catching-up replica, and a torn, corrupt or empty primary disk. The scripts of the first independent testers. Five nodes, with the manager killed at the fault | 11a4a526, 01941ead, 6139edd5, 1e6596a1 | fixed |
 | K1 | A campaign runs profiles x faults x repeats, up to 100,000 trials; each profile and fault runs once before any repeat. | Plan order with two faults of one type; a plan of 100,000 trials (none run) | 11a4a526 | fixed |
-| K2 | The answer is `no` if an acknowledged write was lost or is only in the log, even in an invalid attempt. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. An attempt directory restored from a backup after a clean round. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. A later round's loss after an uncovered round, with the agent unreachable at the first resume. Losing rounds, then: agent paused 70 s; agent disk full; agent and coordinator killed. One run each. The scripts of the first independent testers. Partitioned the coordinator from agents that then committed a loss. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]` | 7f13eb76, 414560f1, 01941ead, 11a4a526, 811da74a, 9d845424, dfb6ab41 | broken: `backup-on-another-machine` |
-| K3 | `yes` needs every fault's bound at the target (1%), at least one without recoveries, no unresolved round, and passed controls and calibrations. | Bound threshold is right (63% against 64%), but both finds give "yes" beside an unread loss. Pooled nights with different node files, faults and backups. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]` | 811da74a, 9d845424, dfb6ab41 | fixed |
+| K2 | The answer is `no` if an acknowledged write was lost or is only in the log, even in an invalid attempt. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. An attempt directory restored from a backup after a clean round. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. A later round's loss after an uncovered round, with the agent unreachable at the first resume. Losing rounds, then: agent paused 70 s; agent disk full; agent and coordinator killed. One run each. The scripts of the first independent testers. Partitioned the coordinator from agents that then committed a loss. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]`. Pooled nights with changed or unreadable settings, with losses and unresolved rounds | 7f13eb76, 414560f1, 01941ead, 11a4a526, 811da74a, 9d845424, dfb6ab41, d9747217 | broken: `backup-on-another-machine` |
+| K3 | `yes` needs every fault's bound at the target (1%), at least one without recoveries, no unresolved round, and passed controls and calibrations. | Bound threshold is right (63% against 64%), but both finds give "yes" beside an unread loss. Pooled nights with different node files, faults and backups. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]`. Pooled nights with changed or unreadable settings, with losses and unresolved rounds | 811da74a, 9d845424, dfb6ab41, d9747217 | fixed |
 | K4 | Anything else is `not_yet`, including an unreadable server setting or a format 1 recording; the report estimates the nights needed. | Checked not_yet, and the forecast of 296 failovers and 99 nights after 3 rounds | 811da74a | fixed |
 | K5 | The bound is one-sided 95% Clopper-Pearson, per round and per trial: 25 clean rounds give 11.3%, 59 give 5%, 299 give 1%. | Compared the bounds of 1, 2 and 3 clean rounds, and the total of 299, with the formula | 811da74a | held |
 | K6 | A control passes if it loses writes; a calibration passes if exactly the acknowledged planted writes are lost. | Ran a control and a 1% calibration, and recounted both (passing cases only) | 811da74a | held |
-| K7 | An excluded round is no sample, an uncovered round counts as a loss in the bound, and an unresolved round rules out `yes` despite reruns. | The scripts of the first independent testers | 11a4a526 | fixed |
+| K7 | An excluded round is no sample, an uncovered round counts as a loss in the bound, and an unresolved round rules out `yes` despite reruns. | The scripts of the first independent testers. Pooled nights with changed or unreadable settings, with losses and unresolved rounds | 11a4a526, d9747217 | fixed |
 | K8 | A campaign exits with 3 for a loss under test; 5 for an unfinished trial, uncovered or unresolved round, failed control or calibration, or no profile under test; otherwise 0. | A later round's loss after an uncovered round, with the agent unreachable at the first resume | 11a4a526 | fixed |
 | K9 | An attempt without loss and with under 90% conclusive rounds is rerun with a new seed, up to `max_reruns` (0 to 10); its findings still count. | A fault without failover with max_reruns 1 gave two seeds, and --resume added no attempt | 811da74a | held |
 | K10 | An attempt degraded before its fault is queued again up to three times without using a rerun. | Killed the primary before each fault with max_reruns 0; four attempts ran | 811da74a | held |
@@ -76,13 +76,13 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | K12 | After SIGINT or SIGTERM, `trial` exits with 3 or 5, not 4. | SIGTERM to a trial in round 2 gave exit code 5 | 811da74a | held |
 | K13 | `--deadline` starts no trial that would end later; `--parallel` limits concurrent trials. | --deadline 1s started none of 20 trials; --parallel was not exercised, since only one trial fits on 3 cores | 811da74a | held |
 | K14 | `--dry-run` checks settings and server files, and prints cores, memory, disk and hours. | `--dry-run` with 100,000 trials and invalid option values | 11a4a526 | held |
-| K15 | `--resume` is safe to repeat after a crash, keeps the seed, and needs the same trials, build and host names. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` without the inventory. `--resume` of a remote campaign without `--inventory`. `--resume` from a backup taken during the load, after the campaign ended. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups | 414560f1, 11a4a526, 9d845424, dfb6ab41 | broken: `archived-parent` |
-| K16 | When the coordinator is killed, local trials stop, remote ones continue, and `--resume` collects them. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` while the agents of an uncollected loss are down. `--resume` of a remote campaign without `--inventory`. Plain --resume collects a running attempt; the advised --deadline 1s discards its finished rounds. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups | 414560f1, 7f13eb76, 11a4a526, 811da74a, 9d845424, dfb6ab41 | broken: `unattended-lease-expires` |
+| K15 | `--resume` is safe to repeat after a crash, keeps the seed, and needs the same trials, build and host names. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` without the inventory. `--resume` of a remote campaign without `--inventory`. `--resume` from a backup taken during the load, after the campaign ended. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups. A losing campaign killed at seven stages, pooled before and after `--resume`; five nights on three agents | 414560f1, 11a4a526, 9d845424, dfb6ab41, 3564f8f3 | broken: `archived-parent` |
+| K16 | When the coordinator is killed, local trials stop, remote ones continue, and `--resume` collects them. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` while the agents of an uncollected loss are down. `--resume` of a remote campaign without `--inventory`. Plain --resume collects a running attempt; the advised --deadline 1s discards its finished rounds. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups. A losing campaign killed at seven stages, pooled before and after `--resume`; five nights on three agents | 414560f1, 7f13eb76, 11a4a526, 811da74a, 9d845424, dfb6ab41, 3564f8f3 | broken: `unattended-lease-expires` |
 | K17 | `--resume` with an empty directory rebuilds the campaign from the agents and fences the old coordinator. | Rebuild in a new directory after SIGTERM, an agent's restart and SIGKILL. Two live coordinators; then a resume of the fenced one. The scripts of the first independent testers. Paused a coordinator, rebuilt elsewhere, continued the first; it was fenced and the loss counted once. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups | 414560f1, 11a4a526, 811da74a, 9d845424, dfb6ab41 | broken: `rebuild-without-any-copy`, `expired-night-not-rebuilt` |
 | K18 | `--resume` refuses if a recording is damaged, or one with a finding was deleted. | `--resume` while the agents of an uncollected loss are down. `--resume` on a stale copy of a remote campaign; `status` and `report` without `round-findings/`. An attempt directory restored from a backup after a clean round. `--resume` with a damaged `SHA256SUMS`. Nine campaigns on five agents with random kills, wiped directories and restored backups | 7f13eb76, 414560f1, 11a4a526, dfb6ab41 | fixed |
 | K19 | A full output volume or a dead local agent gives exit code 1, and `--resume` continues. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. Output volume with 20 to 420 KiB free during collection (13 sizes), then resume and verify. Filled a tmpfs output volume with local and remote agents; exit code 1, then --resume worked | 414560f1, 11a4a526, 811da74a | held |
 | K20 | A hung attempt is invalid after 10 minutes plus 1.5 times its load plus its waits; 10 minutes without a usable machine give a partial result. | Cut all agents off without a deadline; invalid after 691 s, partial result 10 minutes later | 811da74a | held |
-| K21 | `report` pools attempts only with identical, known profile name, build, settings and server versions and settings; others become numbered variants. | Pooled four nights with two builds and two settings; three variants. Pooled nights with different node files, faults and backups. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]` | 811da74a, 9d845424, dfb6ab41 | fixed |
+| K21 | `report` pools attempts only with identical, known profile name, build, settings and server versions and settings; others become numbered variants. | Pooled four nights with two builds and two settings; three variants. Pooled nights with different node files, faults and backups. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]`. Pooled nights with changed or unreadable settings, with losses and unresolved rounds | 811da74a, 9d845424, dfb6ab41, d9747217 | fixed |
 | K22 | Attempts with the same seed count their clean rounds once; a campaign without `seed` draws a new one. | Three nights in three directories, the first killed. Three nights at one path, archived after a deadline with a loss. Pooled two nights with one seed; clean rounds counted once | 7f13eb76, 811da74a | fixed |
 | K23 | `compact`, `spread` and `auto` place processes as tabulated; a night's trial fits on 2 cores, 8 GiB and 24 GiB of disk. | Compared compact, spread and auto on four agents with the table; the night's size only by --dry-run | 811da74a | held |
 | K24 | A trial starts when its estimate fits 85% of its machines; too little memory or disk is refused. | A trial that needs 35 TB was refused; two 1.4-core trials did not share 3 cores | 811da74a | held |
@@ -90,7 +90,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | K26 | The agent restarts an exited harness process and replaces a controller stopped for 30 s; a crash loop gives `harness_failed`. | A stopped controller was replaced after 30.6 s; 20 worker kills gave harness_failed | 811da74a | held |
 | K27 | An agent that is silent for 15 s, has a full disk, or failed an operation gets no trials for the stated period. | A paused agent got no trial; the backoff periods were not measured | 811da74a | held |
 | K28 | Loss of a non-ledger machine gives `harness_failed` and costs only a rerun; a recording that returns replaces the invalid result. | A later round's loss after an uncovered round, with the agent unreachable at the first resume. Losing rounds, then: agent paused 70 s; agent disk full; agent and coordinator killed. One run each. Cut off the ledger agents or the controller's agent, and filled an agent's disk; a returning recording replaced the invalid result. An agent paused for 25 to 40 s in a fault. Nine campaigns on five agents with random kills, wiped directories and restored backups | 11a4a526, 811da74a, 9d845424, dfb6ab41 | fixed |
-| K29 | A stopped or killed agent's processes are killed; after a restart it serves its recordings. | Agent restart with a flipped bit in an old attempt. Nine campaigns on five agents with random kills, wiped directories and restored backups | 11a4a526, dfb6ab41 | fixed |
+| K29 | A stopped or killed agent's processes are killed; after a restart it serves its recordings. | Agent restart with a flipped bit in an old attempt. Nine campaigns on five agents with random kills, wiped directories and restored backups. A losing campaign killed at seven stages, pooled before and after `--resume`; five nights on three agents | 11a4a526, dfb6ab41, 3564f8f3 | fixed |
 | K30 | An agent stops an attempt after 60 s without contact, and keeps only its logs and recording. | Killed the coordinator and the controller's agent; a ledger agent deleted its data after 60 s | 811da74a | held |
 | K31 | A recording is stored on a majority of the ledger's machines. | With four agents the recording was on three ledger machines, or two with one dead, and a resume found it | 811da74a | held |
 | A1 | MySQL, MariaDB, PostgreSQL 15+, Redis and Valkey start from `PATH` or `binary_directories`, and `replication.*` configures them as tabulated. | Default semi-sync kill-9 trials on PostgreSQL 15, Redis and Valkey, and with the example my.cnf on MySQL and MariaDB. With libpq's variables exported | 811da74a, dfb6ab41 | fixed |
@@ -104,18 +104,18 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | A9 | `sentinel-quorum` runs three Sentinels with quorum 2, settled only when all answer and agree. | One sentinel-quorum kill-9 trial with TLS; disagreeing Sentinels not tried | 811da74a | held |
 | A10 | Patroni performs every failover, with three etcd members and HAProxy; cascading replicas and `nofailover` on the first node are refused. | Ran the Patroni walkthrough, and files with nofailover and replicatefrom | 811da74a | held |
 | A11 | The `namespace` back end refuses delays, bandwidth limits, `replica-lag` and `apply-lag`. | Requested link-limit, replica-lag and apply-lag with namespace | 811da74a | held |
-| A12 | `my.cnf`, `postgresql.conf`, `redis.conf`, `patroni.yml` and `sentinel.conf` run unedited; later files, then `database.settings`, override earlier ones. | About 85 dry runs, refusals compared with 11a4a526; 7 trials on stock or near-stock files of Debian, PostgreSQL and Patroni, and a small my.cnf. Dry-ran about 50 realistic files, and compared a plugin-load list with a real mysqld | 7f006d29, 811da74a | fixed |
+| A12 | `my.cnf`, `postgresql.conf`, `redis.conf`, `patroni.yml` and `sentinel.conf` run unedited; later files, then `database.settings`, override earlier ones. | About 85 dry runs, refusals compared with 11a4a526; 7 trials on stock or near-stock files of Debian, PostgreSQL and Patroni, and a small my.cnf. Dry-ran about 50 realistic files, and compared a plugin-load list with a real mysqld. `init_file` with aliases and session variables | 7f006d29, 811da74a, d9747217 | fixed |
 | A13 | With server files, `replication.*` is observed, the weakest node decides, and a disagreeing stated value is refused. | Disagreeing stated values are refused, but a file that really runs async is observed as semi-sync. A moved data directory beside a stale `postgresql.auto.conf` | 811da74a, dfb6ab41 | fixed |
 | A14 | The report lists each required setting change with both values, and each isolation change by name. | Read the changed and replaced settings in both walkthroughs' output | 811da74a | held |
 | A15 | Unknown names, invalid values, Galera, Group Replication, Citus and Redis Cluster are refused before any trial. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists | 7f006d29 | held |
 | A16 | MySQL instance groups need `group_suffix`; replication filters need `schema` and are refused if they exclude any of it. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers | 7f006d29, 11a4a526 | fixed |
-| A17 | Refused: an unreadable `init_file`, start-up SQL naming replication or durability settings, and files whose commits wait over 30 s for replicas that never confirm. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers | 7f006d29, 11a4a526 | fixed |
+| A17 | Refused: an unreadable `init_file`, start-up SQL naming replication or durability settings, and files whose commits wait over 30 s for replicas that never confirm. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers. `init_file` with aliases and session variables | 7f006d29, 11a4a526, d9747217 | fixed |
 | A18 | PostgreSQL includes and `postgresql.auto.conf` are read, and named standbys select nodes. | Patroni trial with `synchronous_commit=off` in the data directory's auto.conf: observed async, verdict loss. The scripts of the first independent testers. A moved data directory beside a stale `postgresql.auto.conf` | 7f006d29, 11a4a526, dfb6ab41 | broken: `log-receiver-as-standby`, `unlocated-data-directory` |
 | A19 | Refused for Redis: an include with a missing directory, `allkeys-*` with `maxmemory`, a renamed required command, and a `sentinel.conf` without exactly one group. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers | 7f006d29, 11a4a526 | fixed |
 | A20 | The MySQL walkthrough answers "not yet" after 16 failovers, and the Patroni walkthrough answers "no". | Ran both walkthroughs as written from the distribution directory | 811da74a | held |
 | A21 | On an existing cluster, trials run one at a time with one round, using only `external`, `wait`, `heal` and client link faults. | Campaign with a 100 s cleanup; `--resume` during the old cleanup; a paused agent that returns. Finished, refused and interrupted trials on existing clusters of four databases, with a marker password | 11a4a526, 9d845424 | fixed |
 | A22 | An old primary that the tool neither demotes nor stops gives `multiple_primaries`. | Promoted an existing Redis replica without demoting the primary | 811da74a | held |
-| A23 | The listed account privileges suffice; an unreadable setting is `unknown` and rules out `yes`. | Only the listed privileges on Redis, MySQL, MariaDB and PostgreSQL; `unknown` settings not tried. Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. One attached failover each with the documented privileges: MariaDB and PostgreSQL (transfers), Redis (ACL user). Finished, refused and interrupted trials on existing clusters of four databases, with a marker password | 11a4a526, 7f006d29, 9d845424 | fixed |
+| A23 | The listed account privileges suffice; an unreadable setting is `unknown` and rules out `yes`. | Only the listed privileges on Redis, MySQL, MariaDB and PostgreSQL; `unknown` settings not tried. Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. One attached failover each with the documented privileges: MariaDB and PostgreSQL (transfers), Redis (ACL user). Finished, refused and interrupted trials on existing clusters of four databases, with a marker password. Accounts with `ALL`, nested roles and ed25519 | 11a4a526, 7f006d29, 9d845424, d9747217 | broken: `eddsa-account-refused` |
 | A24 | Behind `database.endpoint`, acks are credited to the node that answered, and link faults are refused. | Redis behind HAProxy with TLS; PostgreSQL behind PgBouncer, with a crash and with `PAUSE`. Failed over existing MySQL, MariaDB and PostgreSQL behind HAProxy with TLS, and recounted the rows | 11a4a526, 811da74a | fixed |
 | A25 | `cleanup_hook` runs after every attempt, also an interrupted one, with `LOSSMETER_CLUSTER` and a two-minute timeout. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. 100 s cleanup after a normal end, SIGTERM and SIGKILL of the coordinator; SIGKILL of the agent. Sent INT, TERM, HUP and KILL to the coordinator during a hook (TERM and KILL also with two agents), with a 70 s cleanup_hook on Redis. Finished, refused and interrupted trials on existing clusters of four databases | 414560f1, 11a4a526, 811da74a, 9d845424 | broken: `cleanup-awaits-next-run` |
 | A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | broken: `slow-partition-hook` |
@@ -143,16 +143,16 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | O13 | `analyze` prints verdict, loss windows, cause and rerun command, and exits with the verdict's code. | `analyze`, its JSON against `result.json`, line counts of `writes` against the counts | 11a4a526 | held |
 | O14 | `analyze --format json` reproduces `result.json` byte for byte from `recording/` alone, in any locale. | `analyze`, its JSON against `result.json`, line counts of `writes` against the counts | 11a4a526 | held |
 | O15 | `writes --class` lists every write of the class, also when `result.json` is shortened; for an invalid trial it lists the rounds' lost writes and exits with 4. | `analyze`, its JSON against `result.json`, line counts of `writes` against the counts. Compared writes with the counts of each round in 16 recordings | 11a4a526, 811da74a | held |
-| O16 | `report` verifies, pools, compares the latest two campaigns, and exits with the pooled verdict's code, or 4 if verification fails. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. The scripts of the first independent testers | 7f13eb76, 414560f1, 11a4a526 | fixed |
+| O16 | `report` verifies, pools, compares the latest two campaigns, and exits with the pooled verdict's code, or 4 if verification fails. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. The scripts of the first independent testers. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, d9747217 | fixed |
 | O17 | `report --output` writes six formats; in JUnit a loss fails, `not_yet` is skipped, and an inconclusive result is an error. | HTML, Markdown, CSV and JUnit with markup, quotes and formulas in profile and fault names | 11a4a526 | held |
 | O18 | Downtime is the sum of a round's ack gaps of at least 80 ms, accurate to 100 ms per gap. | Gaps on the wire, with stopped workers and takeovers | 9d845424 | broken: `starved-worker-downtime` |
 | O19 | A loss gets an observation, a cause, a fix and a rerun command; a setting is named only if the round shows its mechanism. | Checked cause, fix and rerun command for fallback and async losses; did not run the commands | 811da74a | fixed |
-| O20 | `verify` exits with 0 only if checksums, results and totals match and no recording is unlisted; otherwise with 4. | Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. The scripts of the first independent testers. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 9d845424 | fixed |
+| O20 | `verify` exits with 0 only if checksums, results and totals match and no recording is unlisted; otherwise with 4. | Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. The scripts of the first independent testers. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 9d845424, d9747217 | fixed |
 | O21 | `docs/recount.sql` reproduces the bounds apart from unverified primaries; `examples/audit` has 3,012 issued, 2,620 present, 0 lost and 392 indeterminate. | `recount.sql` in DuckDB on 7 trials of formats 1 to 3. Ran recount.sql in DuckDB on 16 recordings | 11a4a526, 811da74a | held |
 | O22 | `status` and the Prometheus metrics show findings as soon as a round ends. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. Each published version of the findings compared with the final lost writes, bounds and reasons, in about 20 trials. The scripts of the first independent testers. Compared round-findings and status with the final result | 7f13eb76, 414560f1, 6139edd5, 11a4a526, 811da74a | fixed |
 | O23 | Files have the documented columns and properties, in UTF-8 and RFC 4180; ranges are inclusive, maximal and sorted. | Checked that ranges are sorted and maximal, and parsed CSV and JUnit with markup and non-ASCII names | 811da74a | held |
 | O24 | `summary.json` may be deleted, and is ignored once it or the recording changes. | Deleted one summary.json and edited another; the report's counts stayed | 811da74a | held |
-| O25 | Formats 1 and 2 open in every command, with the same counts, and are never rewritten; `verify` passes and names each correction. | Finished and resumed campaigns of 11a4a526 report and verify; a killed one reports, and fails `verify` by design. Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Campaigns run by 1a0fc0f and df14437: `verify`, `status`, `report`, `writes`, `ledger dump`, `data`. Verified 28 recordings of 0.2.0: all 20 presets, unplanned faults, SIGHUP and a kill. `verify` on 46 recordings of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, 811da74a, dfb6ab41 | fixed |
+| O25 | Formats 1 and 2 open in every command, with the same counts, and are never rewritten; `verify` passes and names each correction. | Finished and resumed campaigns of 11a4a526 report and verify; a killed one reports, and fails `verify` by design. Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Campaigns run by 1a0fc0f and df14437: `verify`, `status`, `report`, `writes`, `ledger dump`, `data`. Verified 28 recordings of 0.2.0: all 20 presets, unplanned faults, SIGHUP and a kill. `verify` on 46 recordings of formats 3 and 5. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, 811da74a, dfb6ab41, d9747217 | fixed |
 | O26 | `ledger dump` prints a node's data directory, and exits with 4 at a damaged record. | `ledger dump` of an intact, a damaged and a wrong directory | 11a4a526 | held |
 | O27 | After an unexpected loss, anomaly or failed calibration, data directories are kept within `--data-budget` (10 GB). | Rebuild after an agent's restart | 11a4a526 | fixed |
 | O28 | An agent deletes its oldest data beyond `--data-limit` (50 GB), but never a recording or log. | Three losing campaigns with a 300 kB --data-limit; the oldest data went, its logs and recording stayed | 811da74a | held |

@@ -12,6 +12,12 @@ import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -19,10 +25,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ConnectionLimitException;
+import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
 
 @Tag("extended")
 class ConnectionReserveTest {
@@ -71,6 +79,38 @@ class ConnectionReserveTest {
           () ->
               assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
                   .hasCauseInstanceOf(ConnectionLimitException.class));
+    }
+  }
+
+  /** Each cancel stays in its connection attempt until the end of the test. */
+  @Test
+  void simultaneousCancelsStayWithinTheReserve(@TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, "mariadb");
+    MysqlDialect dialect = new MysqlDialect(new MariadbFlavor(), cluster.getContext().plan());
+    int reserveCount = 20;
+    CountDownLatch reserveExceeded = new CountDownLatch(reserveCount + 1);
+    CompletableFuture<Void> testEnded = new CompletableFuture<>();
+    SqlDialect.ConnectionSource source =
+        () -> {
+          reserveExceeded.countDown();
+          testEnded.join();
+          throw new SQLException("refused");
+        };
+    ExecutorService clients = Executors.newCachedThreadPool();
+    try (Connection connection =
+        MysqlConnector.forAdmin(cluster.getContext()).openConnection(NODE_1, TIMEOUT)) {
+      for (int index = 0; index <= reserveCount; index++) {
+        SqlDialect.Canceller canceller =
+            dialect.createCanceller(new SqlSession(connection), source);
+        clients.execute(() -> assertThatThrownBy(canceller::cancelStatement).hasMessage("refused"));
+      }
+
+      boolean exceeded = reserveExceeded.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+      KnownIssue.expectFailure("cancels-fill-connections", () -> assertThat(exceeded).isFalse());
+    } finally {
+      testEnded.complete(null);
+      clients.shutdown();
     }
   }
 
