@@ -7,7 +7,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 
 | | Promise | How it was tested | Commit | Result |
 |---|---|---|---|---|
-| B1 | The harness reports exactly how many acknowledged writes a failover loses, by fault type. | Existing MariaDB whose replicas filter out the probe table. A wire tap on about 35 trials: built-in, Redis, PostgreSQL, Patroni, MySQL, MariaDB. Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. Compared counts with a wire tap and my own dumps in about 90 trials on the built-in database, PostgreSQL, MySQL, MariaDB, Redis and Valkey. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, c9a7af62, 811da74a, dfb6ab41 | fixed |
+| B1 | The harness reports exactly how many acknowledged writes a failover loses, by fault type. | Existing MariaDB whose replicas filter out the probe table. A wire tap on about 35 trials: built-in, Redis, PostgreSQL, Patroni, MySQL, MariaDB. Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. Compared counts with a wire tap and my own dumps in about 90 trials on the built-in database, PostgreSQL, MySQL, MariaDB, Redis and Valkey. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, c9a7af62, 811da74a, dfb6ab41 | broken: `late-ack-without-quorum` |
 | B2 | A night runs 300 trials on 3-node clusters, each with 400 clients, 60,000 writes/s and 200 million writes. | Only `night.yaml --dry-run`, and 41 of 300 small trials on 16 agents | dfb6ab41 | untested at full size |
 | B3 | Twelve faults exist, including kill -9, power cut, pause, one-way partition, full partition and replica lag. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL | 11a4a526 | fixed |
 | B4 | A built-in primary-replica database has switchable async, semi-sync and sync replication. | Built-in async, semi-sync and sync, with 3, 4, 5 and 7 nodes. Ran async, semi-sync and sync with 2 to 7 nodes under the tap | 11a4a526, 811da74a | held |
@@ -16,7 +16,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | B7 | A write counts as acknowledged only once its ack is durable on a majority of ledger nodes. | A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Checked every recorded ack against the wire while ledger nodes (of 3 and 5) were killed, damaged and cut off. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
 | B8 | Acks that a crashed client never recorded are reported as uncovered, never as safe, also when the ledger lags. | Workers killed, stopped for 40 s, or cut off from the controller. Killed and paused workers; every wire ack was recorded or uncovered. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, 9d845424, dfb6ab41 | held |
 | B9 | Every issued write is classified exactly once: present, lost or indeterminate. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. The scripts of the first independent testers. Checked that each sent write has one outcome, and that classes and rounds sum. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | fixed |
-| B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | fixed |
+| B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | broken: `reelection-within-poll-timeout` |
 | B11 | Loss windows are per-client sequence numbers relative to the fault, unaffected by clock skew of 5 to 50 ms. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). Compared offsets with markers.csv (no clock skew applied) | 11a4a526, 811da74a | held |
 | B12 | Reprocessing a recorded trial produces identical numbers. | `analyze` against `result.json` after each tapped trial. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. Compared analyze with result.json after each tapped trial. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 414560f1, 811da74a, dfb6ab41 | held |
 | B13 | A trial whose ledger lost its majority is marked invalid rather than reported. | Majority stopped during the load, final read and recording; killed during the recording. Killed two ledger nodes, or paused them for 4 s, at the seal, final read and recording. Ledger nodes stopped briefly or for long, and killed | 11a4a526, 811da74a, 1e6596a1 | fixed |
@@ -34,7 +34,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C9 | A restarted ledger node drops entries from its first damaged record, and catches up before it votes. | Five ledger nodes: two cut off with the controller, two killed at the seal, single nodes with damaged disks. Truncated, flipped, emptied and rolled back ledger.log before restarts | 11a4a526, 811da74a | held |
 | C10 | A write in the new primary's state is present; an acknowledged one in neither state nor log is lost; all others are indeterminate. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared the lost list with acks that the final dump lacked. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
 | C11 | Writes are compared by identity, after the primary has applied its own log. | Lost writes against the dumps, also with rounds. The scripts of the first independent testers. Ran apply-lag with apply_backlog false on the built-in database and MySQL under the tap | 11a4a526, 811da74a | fixed |
-| C12 | The true loss lies within the bounds: lower = lost; upper adds acknowledged log-only, uncovered absent, and acks an unverified primary may have lacked. | Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. True loss against the bounds. Controller killed in the phase `recording`: 115 lost writes as on the tap. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. The tap's true loss was within the trial's bounds in every valid trial. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 7f13eb76, 414560f1, 11a4a526, 01941ead, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | broken: `deleted-rows-on-unread-primary` |
+| C12 | The true loss lies within the bounds: lower = lost; upper adds acknowledged log-only, uncovered absent, and acks an unverified primary may have lacked. | Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. True loss against the bounds. Controller killed in the phase `recording`: 115 lost writes as on the tap. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. The tap's true loss was within the trial's bounds in every valid trial. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 7f13eb76, 414560f1, 11a4a526, 01941ead, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | fixed |
 | C13 | Unanswered writes affect neither bound. | 2,269 unanswered writes left the bounds at 13 to 13. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 811da74a, dfb6ab41 | held |
 | C14 | Each client's `before` and `after` markers enclose the fault; offsets count from `before` of the step `fault`; a missed marker gives ranges without offsets. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared each lost write's offset with its marker (the true instant was not checked) | 11a4a526, 6139edd5, 811da74a | held |
 | C15 | The first matching verdict applies: `invalid` (exit code 4), `loss` (3), `inconclusive` (5), `zero_loss` (0). | Verdicts of the trials above; invalid results have no counts. Checked verdicts against counts and reasons (not the exit codes). A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, dfb6ab41 | held |
@@ -50,10 +50,10 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C25 | Until a round's read ends, lossmeter does not fence, demote or repair a node for the failover tool. | In one trial with three Sentinels, the Redis logs attribute every role change to a Sentinel | 811da74a | held |
 | C26 | Rounds end early on a failed read or restore, no single primary, a promotion between rounds, or step failures in three consecutive rounds; earlier results stay. | A MySQL restore that timed out. The scripts of the first independent testers. Failed restores ended the rounds and kept earlier results. A MariaDB backlog that needs over 12 minutes | 11a4a526, 811da74a, d9747217 | fixed |
 | C27 | An unplanned event affects only the rounds that it overlaps. | Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. A kill during the restore made the finished round unresolved | c9a7af62, 11a4a526, 811da74a | fixed |
-| C28 | A replaced controller skips finished stages; a round whose steps it interrupts is never `zero_loss`. | Controller killed at the seal, final read and recording, or stopped for 35 s. Controller killed in the phase `recording`: 115 lost writes as on the tap. `duration_from` with a link stall, a pause, no promotion and a killed controller. Killed the controller during steps and at the seal, final read and recording. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes | 11a4a526, 01941ead, 414560f1, 811da74a, 9d845424 | broken: `takeover-with-silent-worker` |
+| C28 | A replaced controller skips finished stages; a round whose steps it interrupts is never `zero_loss`. | Controller killed at the seal, final read and recording, or stopped for 35 s. Controller killed in the phase `recording`: 115 lost writes as on the tap. `duration_from` with a link stall, a pause, no promotion and a killed controller. Killed the controller during steps and at the seal, final read and recording. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes | 11a4a526, 01941ead, 414560f1, 811da74a, 9d845424 | fixed |
 | C29 | The twelve `all` presets and eight `extended` presets act as tabulated; only the marked ones accept a recovery. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL. Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni. Presets with a fallback timeout of 1 h or 2 h are refused. 19 presets on real servers | 11a4a526, 6139edd5, 811da74a, dfb6ab41 | fixed |
 | C30 | With several rounds, five in six draw an applicable variation from the seed, and no round damages more than one disk. | Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni | 6139edd5 | held |
-| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason | 11a4a526, 414560f1, 811da74a | broken: `power-cut-delays-survivor`, `replica-confirms-during-power-cut`, `async-power-cut-completes-fsync`, `stopped-controller-misses-promotion` |
+| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason | 11a4a526, 414560f1, 811da74a | broken: `power-cut-delays-survivor`, `replica-confirms-during-power-cut`, `async-power-cut-completes-fsync` |
 | C32 | A step that the database or machine cannot apply is refused before any trial starts. | Disk steps on a Sentinel; `wait_count` on the built-in database; two changes of one setting | 11a4a526 | fixed |
 | C33 | A process killed by `harness_faults` restarts unless `auto_restart: false`; the controller always restarts. | A worker killed by `harness_faults` | 11a4a526 | held |
 | C34 | `seed` determines the draws and the load; `fault.replay_round` runs only that round's draw. | fault.replay_round 3 gave round 3's draw and targets (the load's draws were not compared) | 811da74a | held |
@@ -172,7 +172,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | S9 | A `database.settings` name that runs a command, loads code or names a path is refused. | Tried 13 names; MariaDB's language passes | 811da74a | fixed |
 | S10 | Passwords are in files, never in process arguments or messages. | Non-ASCII passwords with quotes on existing Redis, MySQL and MariaDB, searched for in the output. The token in no world-readable file after Redis and PostgreSQL trials with `--keep-data`. Marker password in malformed files, searched for in dry-run output and trial directories. The scripts of the first independent testers. Searched output and logs for a marker password after failed logins and interruptions, and process arguments for the token. Finished, refused and interrupted trials on existing clusters of four databases, with a marker password. A marker password in failed logins and set-ups, and in 58 server files | 11a4a526, 7f006d29, 811da74a, 9d845424, dfb6ab41 | fixed |
 | S11 | The recording holds a digest of `load.sql`, never its statements. | A marker string in `load.sql`, in the random trials and with a replica's error. Searched trial directories for a load.sql literal; it was only in a started PostgreSQL's own log after an error | 11a4a526, 811da74a | fixed |
-| S12 | On an existing cluster, a trial writes only to its own table or key prefix. | Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. Attached Redis with `volatile-lru`, load run to its memory budget. The scripts of the first independent testers. Checked application data after trials; MySQL and MariaDB held. Finished, refused and interrupted trials on existing clusters of four databases. Finished, refused and interrupted trials on five servers; transfers under `sql_safe_updates` and MyISAM; a Redis key table that doubles | 7f006d29, 11a4a526, 811da74a, 9d845424, dfb6ab41 | broken: `unchecked-applier-privileges`, `long-pause-blocks-host` |
+| S12 | On an existing cluster, a trial writes only to its own table or key prefix. | Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. Attached Redis with `volatile-lru`, load run to its memory budget. The scripts of the first independent testers. Checked application data after trials; MySQL and MariaDB held. Finished, refused and interrupted trials on existing clusters of four databases. Finished, refused and interrupted trials on five servers; transfers under `sql_safe_updates` and MyISAM; a Redis key table that doubles | 7f006d29, 11a4a526, 811da74a, 9d845424, dfb6ab41 | broken: `unchecked-applier-privileges`, `long-pause-blocks-host`, `cancels-fill-connections` |
 | S13 | With `database.tls`, clients verify certificate and host name, and started servers accept only TLS. | Wrong host name on a Redis node, an endpoint and MariaDB; client certificate on Redis; plain connections to started SQL servers; TLS with Sentinel, Patroni and Valkey. Plain connections to all five started servers; wrong name and unknown CA on existing SQL clusters | 11a4a526, 811da74a | held |
 | S14 | Servers run as the agent's user, or as `nobody` under root. | Listed the users of held trials' processes under root | 811da74a | held |
 | S15 | The `namespace` back end leaves the machine's firewall unchanged. | Listed the machine's nft ruleset during held namespace trials | 811da74a | held |
