@@ -41,7 +41,7 @@ public record TrialRecord(
     @Nullable Observations observations)
     implements TrialRecordBuilder.With {
   public static final int FIRST_FORMAT_VERSION = 1;
-  public static final int FORMAT_VERSION = 6;
+  public static final int FORMAT_VERSION = 7;
 
   public TrialRecord {
     Objects.requireNonNull(buildVersion, "buildVersion");

@@ -29,7 +29,7 @@ import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /**
- * A {@code result.json} that was published with a recording of format 2 to 5. It must agree with
+ * A {@code result.json} that was published with a recording of format 2 to 6. It must agree with
  * itself and with the current result, except where a corrected rule explains the difference.
  */
 final class EarlierResult {

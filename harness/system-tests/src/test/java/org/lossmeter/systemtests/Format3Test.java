@@ -30,9 +30,15 @@ class Format3Test {
 
   @TempDir Path directory;
 
-  /** The builds of formats 4 and 5 ran the same profiles. */
+  /** The builds of formats 4 to 6 ran the same profiles. */
   @ParameterizedTest
-  @ValueSource(strings = {"format-3-campaign", "format-4-campaign", "format-5-campaign"})
+  @ValueSource(
+      strings = {
+        "format-3-campaign",
+        "format-4-campaign",
+        "format-5-campaign",
+        "format-6-campaign"
+      })
   void campaignVerifiesAndKeepsItsCounts(String fixture) throws IOException {
     Path campaign = CAMPAIGN.resolveSibling(fixture);
     JsonNode published =
