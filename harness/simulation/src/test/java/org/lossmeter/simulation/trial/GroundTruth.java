@@ -123,14 +123,18 @@ final class GroundTruth {
     hiddenWriteIds.addAll(writeIds);
   }
 
-  /** Must run before each part of a restore changes a node. */
+  /**
+   * Must run before each part of a restore changes a node. If the primary stepped down after the
+   * round's read and {@code primaries} is empty, the round ends at that read.
+   */
   void recordRestore(List<? extends SimulatedServer> primaries) {
     restoreNanos.add(simulator.getNowNanos());
 
     firstStepPending = false;
     if (roundOpen) {
       roundOpen = false;
-      roundEnds.add(endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure);
+      RoundEnd end = endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure;
+      roundEnds.add(end.primaries().isEmpty() ? endAtLastRead : end);
     }
   }
 

@@ -84,10 +84,7 @@ class ShortSimulationTest {
 
   @Test
   void roundThatEndsOnADeposedPrimaryListsOnlyTrueLoss() {
-    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(8_070_021));
-
-    KnownIssue.expectFailure("round-ends-on-deposed-primary", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("FINDINGS_LIST_ONLY_TRUE_LOSS");
+    assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(8_070_021));
   }
 
   @Test

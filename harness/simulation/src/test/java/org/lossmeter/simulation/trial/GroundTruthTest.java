@@ -1,0 +1,60 @@
+package org.lossmeter.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.simulation.database.SimulatedServer;
+import org.lossmeter.simulation.kernel.Simulator;
+
+/** The only primary lacks one ack at the round's read. */
+class GroundTruthTest {
+  private static final int MISSING_WRITE_ID = Integer.MAX_VALUE;
+
+  private final Simulator simulator = new Simulator(0);
+  private final GroundTruth truth;
+  private final SimulatedServer primary;
+
+  GroundTruthTest() {
+    Scenario scenario = DirectedScenario.SECOND_FAILOVER.drawScenario(simulator);
+    SimulatedDeployment deployment =
+        new SimulatedDeployment(simulator, scenario, TrialMutation.NONE, "attempt");
+    TrialEnvironment environment = deployment.getEnvironment();
+    deployment.startProcesses();
+    while (environment.cluster().listPrimaries().isEmpty()) {
+      simulator.runNextEvent();
+    }
+    truth = environment.truth();
+    primary = environment.cluster().listPrimaries().get(0);
+    truth.observeNode(primary);
+    truth.recordRoundStart();
+    recordAck(MISSING_WRITE_ID);
+    truth.recordRead("read", primary);
+  }
+
+  @Test
+  void roundEndsAtItsReadIfNoPrimaryRemainsAtTheRestore() {
+    truth.recordRestore(List.of());
+
+    assertThat(getRoundEnd().primaries()).containsExactly(truth.getPromotion(primary));
+    assertThat(getRoundEnd().missingWriteIds()).containsExactly(MISSING_WRITE_ID);
+  }
+
+  @Test
+  void roundEndsAtTheRestoreIfAPrimaryRemains() {
+    recordAck(MISSING_WRITE_ID - 1);
+    truth.recordRestore(List.of(primary));
+
+    assertThat(getRoundEnd().missingWriteIds())
+        .containsExactlyInAnyOrder(MISSING_WRITE_ID, MISSING_WRITE_ID - 1);
+  }
+
+  private void recordAck(int writeId) {
+    truth.recordAck(
+        new GroundTruth.Ack(writeId, simulator.getNowNanos(), truth.getPromotion(primary)));
+  }
+
+  private GroundTruth.RoundEnd getRoundEnd() {
+    return truth.listRoundEnds(false).get(0);
+  }
+}
