@@ -15,9 +15,7 @@ into lost ones, so no published loss is withdrawn.
 **Cost.** Without such evidence, a silent deposed primary's late acks are published as lost only with the settled read, and raise only the upper
 bound if a failback returns them. That needs nodes without terms, no `failover.require_quorum`, or a second silent node.
 
-**Open** as `reelection-within-poll-timeout`. The rules learn of a silence only when a poll times out, and a read can end before that. Two remedies
-were considered and not built. Using later polls would withdraw a published loss, or delay that of every deposed primary. Probing every node
-before a read ends would delay the read by a poll timeout after a partition, and so leave short tenures unread.
+The rules rely on the roles at the read's end, which [could be out of date](bug-reelection-within-poll-timeout.md).
 
 **Tests.** `PrimaryRulesTest.readLosesNoAcksOfAnUnobservedReelection`, which failed before, and
 `readLosesTheAcksOfASilentPrimaryThatWasNotReelected`.

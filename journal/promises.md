@@ -16,7 +16,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | B7 | A write counts as acknowledged only once its ack is durable on a majority of ledger nodes. | A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Checked every recorded ack against the wire while ledger nodes (of 3 and 5) were killed, damaged and cut off. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
 | B8 | Acks that a crashed client never recorded are reported as uncovered, never as safe, also when the ledger lags. | Workers killed, stopped for 40 s, or cut off from the controller. Killed and paused workers; every wire ack was recorded or uncovered. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, 9d845424, dfb6ab41 | held |
 | B9 | Every issued write is classified exactly once: present, lost or indeterminate. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. The scripts of the first independent testers. Checked that each sent write has one outcome, and that classes and rounds sum. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | fixed |
-| B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | broken: `reelection-within-poll-timeout` |
+| B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | fixed |
 | B11 | Loss windows are per-client sequence numbers relative to the fault, unaffected by clock skew of 5 to 50 ms. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). Compared offsets with markers.csv (no clock skew applied) | 11a4a526, 811da74a | held |
 | B12 | Reprocessing a recorded trial produces identical numbers. | `analyze` against `result.json` after each tapped trial. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. Compared analyze with result.json after each tapped trial. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 414560f1, 811da74a, dfb6ab41 | held |
 | B13 | A trial whose ledger lost its majority is marked invalid rather than reported. | Majority stopped during the load, final read and recording; killed during the recording. Killed two ledger nodes, or paused them for 4 s, at the seal, final read and recording. Ledger nodes stopped briefly or for long, and killed | 11a4a526, 811da74a, 1e6596a1 | fixed |

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
@@ -794,21 +793,6 @@ class PrimaryRulesTest {
     promoteAndServe(-1);
 
     assertThat(builder.reconcile().lossBounds().lower()).isEqualTo(lower);
-  }
-
-  /** The polls of {@link #FIRST} time out only after the read, which ends at 5,100 ms. */
-  @Test
-  void readLosesNoAcksOfAReelectionWithinOnePollTimeout() {
-    builder.faultAction = "link-stall";
-    builder.injectFault();
-    readWithoutTwoAcks(FIRST, new IdentitySet());
-    observeRole(5_200, "database-3", NodeRole.UNREACHABLE);
-    observeRole(5_200, FIRST, NodeRole.UNREACHABLE);
-    promoteAndServe(-1);
-    long lostCount = builder.reconcile().lossBounds().lower();
-
-    KnownIssue.expectFailure(
-        "reelection-within-poll-timeout", () -> assertThat(lostCount).isZero());
   }
 
   private void readWithoutTwoAcks(String node, IdentitySet absent) {

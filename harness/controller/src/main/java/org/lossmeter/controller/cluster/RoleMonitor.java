@@ -214,6 +214,22 @@ public final class RoleMonitor {
   }
 
   /**
+   * Like {@link #probeReachableNodes}, without the node {@code excludedName}. The unreachable
+   * nodes' late replies to earlier requests are discarded, because their status may be out of date.
+   */
+  public CompletableFuture<Void> probeOtherNodes(String excludedName) {
+    List<CompletableFuture<?>> probes = new ArrayList<>();
+    for (NodeState node : nodes) {
+      if (node.role == NodeRole.UNREACHABLE) {
+        node.minRequestNumber = requestCount + 1;
+      } else if (!node.name.equals(excludedName)) {
+        probes.add(probeNode(node));
+      }
+    }
+    return Futures.awaitAll(probes.stream());
+  }
+
+  /**
    * Returns whether {@code condition} held within {@code timeout}. A gap in the observations
    * restarts the timeout.
    */

@@ -102,11 +102,15 @@ final class IntermediateReads {
 
   private void readWithRetries(
       Tenure tenure, CompletableFuture<LoadObservation> startCounters, Duration retryDelay) {
+    long startMillis = context.clock().getMillis();
     readOnce(tenure)
         .whenComplete(
-            (read, failure) -> {
+            (scan, failure) -> {
               if (failure == null) {
-                awaitService(tenure, startCounters).thenRun(() -> saveRead(tenure, read));
+                completeRead(tenure, scan, startMillis)
+                    .thenAcceptBoth(
+                        awaitService(tenure, startCounters),
+                        (read, unused) -> saveRead(tenure, read));
               } else if (findLatestTenure().equals(Optional.of(tenure))) {
                 Duration nextDelay = retryDelay.plus(RETRY_DELAY_INCREMENT);
                 context
@@ -118,9 +122,8 @@ final class IntermediateReads {
   }
 
   /** Fails unless the rows are those of {@code tenure}. */
-  private CompletableFuture<RoundRead> readOnce(Tenure tenure) {
+  private CompletableFuture<RoundReader.Scan> readOnce(Tenure tenure) {
     String node = tenure.getNode();
-    long startMillis = context.clock().getMillis();
     return checkWritable(tenure)
         .thenCompose(unused -> reader.scanNode(node, RowReader.NO_CURSOR))
         .thenCompose(
@@ -129,10 +132,21 @@ final class IntermediateReads {
                     .monitor()
                     .probeNamedNode(node)
                     .thenCompose(unused -> checkWritable(tenure))
-                    .thenApply(
-                        unused ->
-                            new ReadObservation(node, startMillis, context.clock().getMillis()))
-                    .thenApply(scan::createRead));
+                    .thenApply(unused -> scan));
+  }
+
+  /**
+   * The rules take the other nodes' roles at a read's end as evidence against a re-election before
+   * its cut. The read therefore ends once each has replied after {@code scan}, or is unreachable.
+   */
+  private CompletableFuture<RoundRead> completeRead(
+      Tenure tenure, RoundReader.Scan scan, long startMillis) {
+    String node = tenure.getNode();
+    return context
+        .monitor()
+        .probeOtherNodes(node)
+        .thenApply(unused -> new ReadObservation(node, startMillis, context.clock().getMillis()))
+        .thenApply(scan::createRead);
   }
 
   private CompletableFuture<Void> checkWritable(Tenure tenure) {

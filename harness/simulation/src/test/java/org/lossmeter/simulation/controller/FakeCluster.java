@@ -44,6 +44,7 @@ final class FakeCluster implements ClusterPort {
   @Nullable List<String> heartbeatReceivers;
 
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
+  private final Map<String, Runnable> lateReplyByNode = new TreeMap<>();
 
   FakeCluster() {
     setPrimary("database-1", 1, "first");
@@ -68,6 +69,11 @@ final class FakeCluster implements ClusterPort {
 
   void removeNode(String node) {
     statuses.remove(node);
+  }
+
+  /** Answers the last request to the silent {@code node} with its status at that request. */
+  void deliverLateReply(String node) {
+    lateReplyByNode.remove(node).run();
   }
 
   Optional<String> findPrimary() {
@@ -99,7 +105,9 @@ final class FakeCluster implements ClusterPort {
   public CompletableFuture<NodeStatus> getStatus(String node) {
     NodeStatus status = statuses.get(node);
     if (silentNodes.contains(node)) {
-      return new CompletableFuture<>();
+      CompletableFuture<NodeStatus> reply = new CompletableFuture<>();
+      lateReplyByNode.put(node, () -> reply.complete(status));
+      return reply;
     }
     return status == null
         ? CompletableFuture.failedFuture(new IOException(node + " refused the connection"))

@@ -3,8 +3,14 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RoleObservation;
 
 /** The primary is killed at 10 s and database-2 is promoted at 13 s. Its log is not linear. */
 class IntermediateReadsTest {
@@ -77,6 +83,63 @@ class IntermediateReadsTest {
     trial.runAt(17_000, () -> trial.cluster.setReplica("database-2", 3, "database-3"));
 
     assertThat(listReadNodes()).doesNotContain("database-2");
+  }
+
+  /**
+   * database-1 may have been elected again before the read of database-2, which ends at 14 s. The
+   * polls of a node that is silent from 13.8 s time out only after that.
+   */
+  @ParameterizedTest
+  @CsvSource({"13800, 13800, 0", "11000, 13800, 0", "13800, 15500, 10", "15500, 13800, 10"})
+  void readLosesAFormerPrimarysAcksOnlyIfLaterRepliesRuleOutAReelection(
+      long formerPrimarySilenceMillis, long replicaSilenceMillis, long expectedLostCount) {
+    FakeTrial partition = createPartitionTrial();
+    Set<String> silentNodes = partition.cluster.silentNodes;
+    partition.runAt(formerPrimarySilenceMillis, () -> silentNodes.add("database-1"));
+    partition.runAt(replicaSilenceMillis, () -> silentNodes.add("database-3"));
+    partition.runToRecording();
+
+    assertThat(partition.agent.roundFindings.get(0).lossBounds())
+        .isEqualTo(new LossBounds(expectedLostCount, 10));
+  }
+
+  @Test
+  void recordsNoReadThatAReelectionAfterTheLastPollOverlaps() {
+    FakeTrial partition = createPartitionTrial();
+    partition.readListener = () -> partition.cluster.setPrimary("database-1", 3, "first");
+    partition.electAt(16_000, "database-1", 3);
+
+    assertThat(partition.runRound().intermediateReads())
+        .extracting(ReadObservation::node)
+        .containsExactly("database-1");
+  }
+
+  /** A status from before the read's end at 14 s cannot rule out a re-election during the read. */
+  @ParameterizedTest
+  @CsvSource({"13900, REPLICA", "14100, UNREACHABLE"})
+  void recordsNoLateReplyFromBeforeAReadAfterIt(long replyMillis, NodeRole expectedRole) {
+    FakeTrial partition = createPartitionTrial();
+    partition.runAt(11_000, () -> partition.cluster.silentNodes.add("database-1"));
+    partition.runAt(replyMillis, () -> partition.cluster.deliverLateReply("database-1"));
+    partition.runToRecording();
+
+    assertThat(partition.getObservations().roles())
+        .filteredOn(role -> role.node().equals("database-1") && role.millis() <= replyMillis)
+        .last()
+        .extracting(RoleObservation::role)
+        .isEqualTo(expectedRole);
+  }
+
+  /** database-1 is partitioned instead of killed, and every read lacks 10 of its acks. */
+  private static FakeTrial createPartitionTrial() {
+    FakeTrial partition =
+        new FakeTrial(
+            "fault.steps=[{name: fault, action: link-stall, target: primary, peers: peers}]");
+    partition.cluster.linearLog = null;
+    partition.electAt(13_000, "database-2", 2);
+    partition.rows.firstNodeAckCount = 20;
+    partition.rows.absent.add(1, 11, 20);
+    return partition;
   }
 
   private List<String> listReadNodes() {
