@@ -37,10 +37,10 @@ import org.lossmeter.rules.campaign.AttemptRules;
  * scheduler's thread.
  */
 final class RunningAttempts implements AutoCloseable {
-  record Completion(AttemptKey key, AttemptSummary summary) {
+  record Completion(AttemptKey key, CampaignTrial trial, AttemptSummary summary) {
     /** Returns whether the attempt shows the symptoms of overloaded machines. */
     boolean isDegraded() {
-      return TrialQueue.isDegradedBeforeFault(summary)
+      return TrialQueue.isDegradedBeforeFault(trial, summary)
           || (summary.reasons().contains(Reason.UNDER_LOAD)
               && (summary.evidence().rounds().planned() == 1 || !AttemptRules.isComplete(summary)));
     }
@@ -160,7 +160,8 @@ final class RunningAttempts implements AutoCloseable {
       AttemptInfo info, Placement placement, @Nullable StoredAttempt stored) {
     AttemptKey key = AttemptKey.of(info);
     Path directory = key.resolveDirectory(context.directory());
-    boolean lossExpected = queue.getTrial(key.trialId()).expectation() != Expectation.ZERO_LOSS;
+    CampaignTrial trial = queue.getTrial(key.trialId());
+    boolean lossExpected = trial.expectation() != Expectation.ZERO_LOSS;
     AttemptRunner runner =
         new AttemptRunner(
             context.attempts().withLogPrefix(key.trialId() + ": "), directory, info, placement);
@@ -179,7 +180,7 @@ final class RunningAttempts implements AutoCloseable {
           if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
             runner.deleteAgentFiles();
           }
-          Completion completion = new Completion(key, summary);
+          Completion completion = new Completion(key, trial, summary);
           context.getFleet().getReservations().recordHealth(placement, completion.isDegraded());
           release.run();
           return completion;

@@ -19,7 +19,6 @@ import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 
@@ -114,7 +113,7 @@ final class TrialQueue {
     entry.running.remove(key);
     runningProfiles.remove(key);
     entry.finished.put(key, summary);
-    entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial.expectation());
+    entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial);
     rates.recordAttempt(entry.trial, summary);
     findings.addAttempt(key.trialId(), entry.trial.expectation(), summary, revision);
   }
@@ -177,8 +176,9 @@ final class TrialQueue {
   }
 
   /** Returns whether the fault was withheld because the load or the cluster was unhealthy. */
-  static boolean isDegradedBeforeFault(AttemptSummary attempt) {
-    return attempt.verdict() == Verdict.INCONCLUSIVE
+  static boolean isDegradedBeforeFault(CampaignTrial trial, AttemptSummary attempt) {
+    return !trial.settings().fault().steps().isEmpty()
+        && attempt.verdict() == Verdict.INCONCLUSIVE
         && !attempt.evidence().faultBegan()
         && AttemptRules.isReplaceable(attempt);
   }
@@ -187,11 +187,13 @@ final class TrialQueue {
     return entry.needsAttempt && entry.running.isEmpty();
   }
 
-  private boolean needsAttempt(Collection<AttemptSummary> attempts, Expectation expectation) {
+  private boolean needsAttempt(Collection<AttemptSummary> attempts, CampaignTrial trial) {
     long endedCount =
         attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
-    long degradedCount = attempts.stream().filter(TrialQueue::isDegradedBeforeFault).count();
-    return attempts.stream().noneMatch(attempt -> AttemptRules.completesTrial(attempt, expectation))
+    long degradedCount =
+        attempts.stream().filter(attempt -> isDegradedBeforeFault(trial, attempt)).count();
+    return attempts.stream()
+            .noneMatch(attempt -> AttemptRules.completesTrial(attempt, trial.expectation()))
         && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
   }
 

@@ -86,6 +86,19 @@ class TrialQueueTest {
   }
 
   @Test
+  void attemptOfTheFaultNoneIsNotDegraded() {
+    queue =
+        new TrialQueue(
+            CampaignPlanTest.loadPlan("{max_reruns: 0, faults: [none], profiles: {a: {}}}"));
+
+    queue.recordResult(
+        new AttemptKey("0001-a-none", 1, "id"),
+        AttemptSummaries.createSummary(Verdict.INCONCLUSIVE, DEGRADED));
+
+    assertThat(queue.listQueuedTrials()).isEmpty();
+  }
+
+  @Test
   void runsOneTrialOfProfileUntilItsRateIsMeasuredAndSustained() {
     queue =
         new TrialQueue(
