@@ -95,7 +95,8 @@ public record AnswerRules(
   public boolean awaitsPendingTrial(ProfileSummary profile) {
     return profiles.stream()
         .filter(other -> other.name().equals(profile.name()) || !other.isUnderTest())
-        .flatMap(other -> listRelatedTrials(profile, other))
+        .filter(other -> other.planIndex() == profile.planIndex() || sharesCampaign(profile, other))
+        .flatMap(other -> other.trials().stream())
         .anyMatch(TrialSummary::pending);
   }
 
@@ -137,24 +138,15 @@ public record AnswerRules(
   private static boolean mayShareFault(ProfileSummary profile, ProfileSummary other) {
     if (other.planIndex() == profile.planIndex()
         && other.listAttempts().stream()
-            .filter(AnswerRules::mayCountAgainstOtherVariants)
+            .filter(
+                attempt ->
+                    AttemptRules.hasMissingAck(attempt) || AttemptRules.isUnresolved(attempt))
             .anyMatch(attempt -> mayHaveUsedServers(attempt, profile.servers()))) {
       return true;
     }
     return other.name().equals(profile.name())
-        && listRelatedTrials(profile, other)
-            .flatMap(trial -> trial.attempts().stream())
-            .anyMatch(
-                attempt ->
-                    AttemptRules.isUncountedFault(attempt)
-                        && (sharesCampaign(profile, other)
-                            || !AttemptRules.isReplaceable(attempt)));
-  }
-
-  /** For an unresolved attempt that observed no servers, {@link #listRelatedTrials} decides. */
-  private static boolean mayCountAgainstOtherVariants(AttemptSummary attempt) {
-    return AttemptRules.hasMissingAck(attempt)
-        || (AttemptRules.isUnresolved(attempt) && attempt.evidence().servers() != null);
+        && sharesCampaign(profile, other)
+        && other.listAttempts().stream().anyMatch(AttemptRules::isUncountedFault);
   }
 
   /**
@@ -168,29 +160,5 @@ public record AnswerRules(
         || (servers != null
             && !observed.listUnknownSettings().isEmpty()
             && observed.mayMatch(servers));
-  }
-
-  /**
-   * Returns the trials of {@code other} that may have run on the servers of {@code profile}: all if
-   * they share a campaign, and otherwise those of its plan whose campaign observed no servers.
-   */
-  private static Stream<TrialSummary> listRelatedTrials(
-      ProfileSummary profile, ProfileSummary other) {
-    if (sharesCampaign(profile, other)) {
-      return other.trials().stream();
-    }
-    if (other.planIndex() != profile.planIndex()) {
-      return Stream.empty();
-    }
-    Set<String> observedCampaignIds =
-        TrialSummary.listCampaignIds(
-            other.trials().stream()
-                .filter(
-                    trial ->
-                        trial.attempts().stream()
-                            .anyMatch(attempt -> attempt.evidence().servers() != null))
-                .toList());
-    return other.trials().stream()
-        .filter(trial -> !observedCampaignIds.contains(trial.campaignId()));
   }
 }

@@ -151,7 +151,14 @@ class AnswerRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,loss", "true,loss", "false,unresolved", "false,pending"})
+  @CsvSource({
+    "false,loss",
+    "true,loss",
+    "false,unresolved",
+    "true,unresolved",
+    "false,pending",
+    "true,pending"
+  })
   void unobservedAttemptOfAnotherFaultCountsAgainstEveryVariant(
       boolean observedEarlier, String event) {
     campaign.campaignId = "night-2";
@@ -393,8 +400,13 @@ class AnswerRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"night-1,false,NOT_YET", "night-2,false,YES", "night-1,true,YES"})
-  void uncountedFaultCountsAgainstEveryVariantOfItsCampaign(
+  @CsvSource({
+    "night-1,false,NOT_YET",
+    "night-2,false,NOT_YET",
+    "night-1,true,YES",
+    "night-2,true,YES"
+  })
+  void uncountedFaultCountsAgainstEveryVariantOfItsPlan(
       String campaignId, boolean counted, Answer expected) {
     campaign.campaignId = campaignId;
     campaign
