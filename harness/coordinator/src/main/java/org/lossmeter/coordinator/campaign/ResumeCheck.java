@@ -74,7 +74,7 @@ final class ResumeCheck {
     omitted.forEach(
         (attemptId, finding) -> {
           throw new UsageException(
-              "cannot resume: attempt %s of trial %s %s, but neither the output directory nor a reachable agent holds that evidence, and a rerun could hide a loss; restore its directory or its machines, or start a new campaign without --resume"
+              "cannot resume: attempt %s of trial %s %s, but neither the output directory nor a reachable agent holds that evidence, and a rerun could hide a loss; restore its directory or its machines, or start a new campaign in an empty directory, without --resume"
                   .formatted(attemptId, finding.trialId(), KnownFindings.describeFinding(finding)));
         });
   }
