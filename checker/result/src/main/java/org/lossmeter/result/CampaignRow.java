@@ -1,5 +1,6 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.lossmeter.recording.LossBounds;
  * @param failoverLossProbabilityBound the same without the recoveries
  * @param trialLossProbabilityBound the same for a whole trial, whose rounds are not independent
  * @param repeatedSeeds conclusive attempts that have the seed of an earlier one
+ * @param sharedUncoveredRounds uncovered rounds of other variants that may have run on this row's
+ *     servers. The bounds take them as losses, and {@code totals} omits them
  */
 @RecordBuilder
 public record CampaignRow(
@@ -36,10 +39,16 @@ public record CampaignRow(
     @Nullable Double failoverLossProbabilityBound,
     @Nullable Double trialLossProbabilityBound,
     int roundsPerTrial,
-    int repeatedSeeds)
+    int repeatedSeeds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sharedUncoveredRounds)
     implements CampaignRowBuilder.With {
   public String formatFault() {
     return faultLabel == null ? fault : faultLabel;
+  }
+
+  /** Returns the inconclusive rounds that the bounds take as losses. */
+  public int countAssumedLosses() {
+    return totals.countAssumedLosses() + sharedUncoveredRounds;
   }
 
   public @Nullable LossBounds lossBounds() {

@@ -34,7 +34,8 @@ public record RowKey(
       CampaignTotals totals,
       @Nullable Double roundBound,
       @Nullable Double failoverBound,
-      @Nullable Double trialBound) {
+      @Nullable Double trialBound,
+      int sharedUncoveredRounds) {
     return new CampaignRow(
         profile,
         variant,
@@ -50,6 +51,7 @@ public record RowKey(
         failoverBound,
         trialBound,
         TrialSummary.countRoundsPerTrial(trials),
-        TrialSummary.countRepeatedSeeds(trials));
+        TrialSummary.countRepeatedSeeds(trials),
+        sharedUncoveredRounds);
   }
 }

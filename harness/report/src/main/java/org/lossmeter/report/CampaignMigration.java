@@ -41,6 +41,9 @@ final class CampaignMigration {
   private static final List<String> PRESENTATION_FIELDS =
       List.of("profiles", "row_timings", "control_proofs");
 
+  /** The first format that may pool all of a profile's settings in one campaign. */
+  private static final int FIRST_MERGED_FORMAT = 6;
+
   private static final String UNKNOWN = "unknown";
 
   private final JsonNode document;
@@ -89,12 +92,15 @@ final class CampaignMigration {
    */
   boolean isConsistent() {
     // Format 1 summed only conclusive attempts.
-    CampaignResult expected =
-        computeResult(
-            published.trials().stream()
-                .map(trial -> format1 ? retainConclusive(trial) : trial)
-                .map(this::separateBySettings)
-                .toList());
+    List<TrialSummary> trials =
+        published.trials().stream()
+            .map(trial -> format1 ? retainConclusive(trial) : trial)
+            .toList();
+    return agreesWith(computeResult(trials.stream().map(this::separateBySettings).toList()))
+        || (published.formatVersion() >= FIRST_MERGED_FORMAT && agreesWith(computeResult(trials)));
+  }
+
+  private boolean agreesWith(CampaignResult expected) {
     boolean zeroLoss = published.verdict() == Verdict.ZERO_LOSS;
     return (published.verdict() == Verdict.LOSS) == (expected.verdict() == Verdict.LOSS)
         && zeroLoss == published.findings().isEmpty()
@@ -209,7 +215,10 @@ final class CampaignMigration {
     }
   }
 
-  /** Under every rule set, a no means a missing ack, and a yes that every fault meets the bound. */
+  /**
+   * Under every rule set, a no means a missing ack, and a yes that every fault meets the bound.
+   * Earlier bounds omitted the uncovered rounds of other variants.
+   */
   private boolean hasPossibleAnswers(CampaignResult expected) {
     List<ProfileSummary> tested =
         expected.describeProfiles().stream()
@@ -221,7 +230,9 @@ final class CampaignMigration {
       String answer = getPublishedAnswer(index);
       ProfileSummary profile = tested.get(index);
       if (answer.equals(Answer.NO.getLabel()) != (rules.decideAnswer(profile) == Answer.NO)
-          || (answer.equals(Answer.YES.getLabel()) && !rules.meetsBoundForEveryFault(profile))) {
+          || (answer.equals(Answer.YES.getLabel())
+              && !rules.meetsBoundForEveryFault(profile)
+              && profile.rows().stream().allMatch(row -> row.sharedUncoveredRounds() == 0))) {
         return false;
       }
     }

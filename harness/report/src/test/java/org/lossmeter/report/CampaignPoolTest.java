@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
 
 class CampaignPoolTest {
@@ -74,6 +75,43 @@ class CampaignPoolTest {
         .containsExactly(
             "Profile safe, kill-9: 13,500 lost in 1 of 1 failover; previously 0 lost in 1 failover.",
             "Profile safe: replication.fallback_timeout changed from unset to 10s; different settings are not pooled.");
+  }
+
+  /** With several rounds, the weakest MySQL node decides the recorded {@code replication.*}. */
+  @ParameterizedTest
+  @CsvSource({
+    "replication.mode=async,semi-sync,on,LOSS,NOT_YET",
+    "replication.fallback_timeout=10s,semi-sync,on,LOSS,NOT_YET",
+    "replication.ack_point=receive,semi-sync,on,LOSS,NOT_YET",
+    "replication.mode=async,semi-sync,off,AGENT_LOST_AFTER_LOSS,NOT_YET",
+    "replication.mode=async,semi-sync,on,CLEAN,YES",
+    "replication.mode=async,semi-sync,off,LOSS,YES",
+    "replication.mode=async,async,on,LOSS,YES"
+  })
+  void lossCountsAgainstTheSameServersUnderAnotherObservedReplication(
+      String observed,
+      String requestedMode,
+      String strictMode,
+      SyntheticAttempt attempt,
+      Answer expected)
+      throws IOException {
+    String type = "database.type=mysql";
+    String files = "database.configuration=production";
+    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
+    second.planTrial("files", ZERO_LOSS, type, files).addAttempts(CLEAN);
+    third.setServer("1.0", strictMode);
+    third
+        .planTrial(
+            "files",
+            ZERO_LOSS,
+            type,
+            files,
+            observed,
+            "replication.requested.mode=" + requestedMode)
+        .addAttempts(attempt);
+    poolCampaigns(second, third);
+
+    assertThat(pool.buildReport(0.96).result().profiles().get(0).answer()).isEqualTo(expected);
   }
 
   @Test

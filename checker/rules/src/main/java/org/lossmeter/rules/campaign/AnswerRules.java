@@ -6,12 +6,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.result.Answer;
-import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileFinding;
 import org.lossmeter.result.ProfileFinding.Kind;
 import org.lossmeter.result.ProfileSummary;
-import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
 
 /**
@@ -141,24 +139,11 @@ public record AnswerRules(
             .filter(
                 attempt ->
                     AttemptRules.hasMissingAck(attempt) || AttemptRules.isUnresolved(attempt))
-            .anyMatch(attempt -> mayHaveUsedServers(attempt, profile.servers()))) {
+            .anyMatch(attempt -> AttemptRules.mayHaveUsedServers(attempt, profile.servers()))) {
       return true;
     }
     return other.name().equals(profile.name())
         && sharesCampaign(profile, other)
         && other.listAttempts().stream().anyMatch(AttemptRules::isUncountedFault);
-  }
-
-  /**
-   * Returns whether gaps in the attempt's observations allow that its fault hit {@code servers}.
-   */
-  private static boolean mayHaveUsedServers(
-      AttemptSummary attempt, @Nullable ServerSummary servers) {
-    ServerSummary observed = attempt.evidence().servers();
-    return observed == null
-        || attempt.evidence().serversChanged()
-        || (servers != null
-            && !observed.listUnknownSettings().isEmpty()
-            && observed.mayMatch(servers));
   }
 }

@@ -62,26 +62,39 @@ public final class Pooling {
     return TrialSummary.mergeCopies(trials, BinaryOperator.maxBy(byEvidence));
   }
 
+  /** Groups {@code trials} whose settings are all stated, and none observed. */
+  public static List<ProfileSummary> groupProfiles(
+      List<TrialSummary> trials, Function<String, String> sharedSettings) {
+    return groupProfiles(trials, sharedSettings, sharedSettings);
+  }
+
   /**
    * Groups {@code trials} in the order of each group's first trial.
    *
    * @param sharedSettings maps a settings digest to a value that is equal for settings that differ
    *     only in the fault
+   * @param statedSettings the same, but also equal if they differ in what was observed on the
+   *     servers. Such settings form variants of one plan
    */
   public static List<ProfileSummary> groupProfiles(
-      List<TrialSummary> trials, Function<String, String> sharedSettings) {
+      List<TrialSummary> trials,
+      Function<String, String> sharedSettings,
+      Function<String, String> statedSettings) {
     List<List<TrialSummary>> plans =
         Lists.groupBy(
                 trials,
                 trial -> List.of(trial.profile(), trial.expectation(), trial.buildVersion()))
             .values()
             .stream()
-            .flatMap(profile -> splitByPlan(profile, sharedSettings))
+            .flatMap(profile -> splitByPlan(profile, statedSettings))
             .toList();
     List<Variant> variants =
         IntStream.range(0, plans.size())
             .boxed()
-            .flatMap(planIndex -> splitByEnvironment(plans.get(planIndex), planIndex))
+            .flatMap(
+                planIndex ->
+                    splitByPlan(plans.get(planIndex), sharedSettings)
+                        .flatMap(planned -> splitByEnvironment(planned, planIndex)))
             .toList();
     List<ProfileSummary> profiles = new ArrayList<>();
     for (List<Variant> sameName :
@@ -153,6 +166,21 @@ public final class Pooling {
         new Environment(attempt.buildVersion(), servers, unplannedSettings, campaignId));
   }
 
+  /** Returns the other variants' attempts whose uncovered rounds may belong to {@code key}. */
+  private static List<AttemptSummary> listSharedAttempts(Variant variant, RowKey key) {
+    List<AttemptSummary> shared =
+        variant.planned().stream()
+            .filter(trial -> trial.settingsDigest().equals(key.settingsDigest()))
+            .flatMap(trial -> trial.attempts().stream())
+            .filter(attempt -> attempt.evidence().rounds().uncovered() > 0)
+            .filter(
+                attempt ->
+                    AttemptRules.mayHaveUsedServers(attempt, variant.environment().servers()))
+            .toList();
+    List<AttemptSummary> own = TrialSummary.listAttempts(variant.trials());
+    return shared.stream().filter(attempt -> !own.contains(attempt)).toList();
+  }
+
   /** Every fault that the variant's campaigns planned has a row, even if it has no attempt. */
   private static ProfileSummary createProfile(Variant variant, @Nullable Integer number) {
     List<TrialSummary> trials = variant.trials();
@@ -169,7 +197,8 @@ public final class Pooling {
               groups, key, attempt -> key.withUnplanned(AttemptRules.hasUnplannedLoss(attempt)));
     }
     List<CampaignRow> rows = new ArrayList<>();
-    groups.forEach((key, group) -> rows.add(RowRules.createRow(key, group)));
+    groups.forEach(
+        (key, group) -> rows.add(RowRules.createRow(key, group, listSharedAttempts(variant, key))));
     ServerSummary servers = variant.environment().servers();
     return ProfileSummary.of(
         rows,

@@ -27,20 +27,24 @@ public final class RowRules {
         Lists.countMatches(attempts, AttemptRules::isUncountedFault));
   }
 
-  static CampaignRow createRow(RowKey key, List<TrialSummary> trials) {
+  /** The uncovered rounds of {@code sharedAttempts}, of other variants, count as losses too. */
+  static CampaignRow createRow(
+      RowKey key, List<TrialSummary> trials, List<AttemptSummary> sharedAttempts) {
     CampaignTotals totals = sumTrials(trials);
     // An unplanned row holds only losses, and so is no sample.
     if (totals.countConclusive() == 0 || key.unplanned()) {
-      return key.createRow(trials, totals, null, null, null);
+      return key.createRow(trials, totals, null, null, null, 0);
     }
+    int sharedCount =
+        sharedAttempts.stream().mapToInt(attempt -> attempt.evidence().rounds().uncovered()).sum();
+    int assumedCount = totals.countAssumedLosses() + sharedCount;
     return key.createRow(
         trials,
         totals,
-        computeBound(
-            totals.countWithLoss() + totals.countAssumedLosses(), countCleanRounds(trials)),
-        computeBound(
-            totals.failoversWithLoss() + totals.countAssumedLosses(), countCleanFailovers(trials)),
-        computeTrialBound(trials));
+        computeBound(totals.countWithLoss() + assumedCount, countCleanRounds(trials)),
+        computeBound(totals.failoversWithLoss() + assumedCount, countCleanFailovers(trials)),
+        computeTrialBound(trials, sharedAttempts.size()),
+        sharedCount);
   }
 
   /** Returns the clean rounds that count in the bound of the row of {@code trials}. */
@@ -63,9 +67,11 @@ public final class RowRules {
     return countsBySeed.values().stream().mapToInt(Integer::intValue).sum();
   }
 
-  private static @Nullable Double computeTrialBound(List<TrialSummary> trials) {
+  private static @Nullable Double computeTrialBound(
+      List<TrialSummary> trials, int sharedAttemptCount) {
     return computeBound(
-        Lists.countMatches(TrialSummary.listAttempts(trials), RowRules::mayHaveLostWrites),
+        Lists.countMatches(TrialSummary.listAttempts(trials), RowRules::mayHaveLostWrites)
+            + sharedAttemptCount,
         sumOncePerSeed(
             trials,
             attempt -> AttemptRules.isComplete(attempt) && !mayHaveLostWrites(attempt) ? 1 : 0));

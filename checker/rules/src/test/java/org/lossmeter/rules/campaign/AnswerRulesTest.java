@@ -235,9 +235,10 @@ class AnswerRulesTest {
   void unresolvedRoundCountsAgainstTheVariantsThatItsServersMayHaveHad(
       String version, String fsync, boolean changed, boolean unresolved, Answer expected) {
     CampaignModel pool = new CampaignModel();
-    pool.addTrial(
-        attempt ->
-            attempt.servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("on"))));
+    ServerSummary servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("on")));
+    // With 200 clean rounds, one uncovered round still meets the target.
+    pool.addTrial(attempt -> attempt.servers = servers)
+        .addTrial(attempt -> attempt.servers = servers);
     pool.campaignId = "night-2";
     pool.addTrial(
         attempt -> {
@@ -251,6 +252,44 @@ class AnswerRulesTest {
         });
 
     pool.assertResult(INCONCLUSIVE, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "night-2,kill-9,other,0,YES",
+    "night-2,kill-9,changed,1,NOT_YET",
+    "night-1,kill-9,changed,1,NOT_YET",
+    "night-2,kill-9,unknown,1,NOT_YET",
+    "night-2,kill-9,unobserved,1,NOT_YET",
+    "night-2,pause,changed,0,YES"
+  })
+  void uncoveredRoundRaisesTheBoundOfTheVariantsThatItsServersMayHaveHad(
+      String campaignId, String fault, String observation, int expectedCount, Answer expected) {
+    campaign.campaignId = campaignId;
+    campaign.fault = fault;
+    campaign.addTrial(PoolingTest::upgradeServers);
+    campaign.addTrial(
+        attempt -> {
+          PoolingTest.upgradeServers(attempt);
+          attempt.leaveRoundUncovered();
+          attempt.serversChanged = observation.equals("changed");
+          if (observation.equals("unknown")) {
+            attempt.servers = new ServerSummary(List.of("1.0"), Map.of("a", List.of("unknown")));
+          } else if (observation.equals("unobserved")) {
+            attempt.stopByHarness();
+          }
+        });
+
+    campaign.assertResult(INCONCLUSIVE, expected);
+    assertThat(campaign.getFirstRow().lossProbabilityBound())
+        .isEqualTo(computeUpperBound(expectedCount, 100 + expectedCount))
+        .isEqualTo(campaign.getFirstRow().failoverLossProbabilityBound());
+    assertThat(campaign.getFirstRow().trialLossProbabilityBound())
+        .isEqualTo(computeUpperBound(expectedCount, 1 + expectedCount));
+
+    campaign.campaignId = "night-1";
+    campaign.fault = "kill-9";
+    campaign.addCleanTrial().assertResult(INCONCLUSIVE, YES);
   }
 
   @Test

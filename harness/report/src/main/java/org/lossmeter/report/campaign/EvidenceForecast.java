@@ -105,7 +105,7 @@ public record EvidenceForecast(AnswerRules rules, ProfileSummary profile) {
   }
 
   private long countSamplesNeeded(CampaignRow row, int cleanCount) {
-    long lossCount = row.totals().countAssumedLosses();
+    long lossCount = row.countAssumedLosses();
     return profile.hasLegacyFormat()
         ? countFailoversNeeded(0, 0, rules.targetBound())
         : countFailoversNeeded(lossCount, lossCount + cleanCount, rules.targetBound());

@@ -72,6 +72,25 @@ public final class RecordedSettings {
     return computeDigestWithoutFault(copy);
   }
 
+  /**
+   * Like {@link #computePlanDigest}, without the observed replication and the load's defaults that
+   * follow from it. If the nodes differ, those depend on {@code fault.count} or on the primary.
+   */
+  public static String computeStatedPlanDigest(JsonNode settings) {
+    JsonNode database = settings.path("database");
+    if (!database.hasNonNull("configuration") && !database.hasNonNull("cluster")) {
+      return computePlanDigest(settings);
+    }
+    ObjectNode stated = settings.deepCopy();
+    if (settings.at("/replication/requested") instanceof ObjectNode requested) {
+      stated.set("replication", requested);
+    }
+    if (stated.path("load") instanceof ObjectNode load) {
+      load.remove(List.of("writes_per_commit", "client_skew"));
+    }
+    return computePlanDigest(stated);
+  }
+
   public static String computeDigestWithoutFault(JsonNode settings) {
     return computeDigest(removeProperty(settings, "fault"));
   }

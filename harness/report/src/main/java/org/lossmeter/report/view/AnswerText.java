@@ -110,6 +110,9 @@ record AnswerText(ProfileView view) {
 
   private String describeSample() {
     CampaignTotals totals = view.getProfile().totals();
+    int assumedCount =
+        totals.countAssumedLosses()
+            + view.getProfile().rows().stream().mapToInt(CampaignRow::sharedUncoveredRounds).sum();
 
     return Phrases.joinSentences(
         totals.countConclusive() == 0
@@ -117,9 +120,9 @@ record AnswerText(ProfileView view) {
             : "It lost nothing in "
                 + Phrases.describeSamples(totals.failovers(), totals.recoveries())
                 + ".",
-        totals.countAssumedLosses() == 0
+        assumedCount == 0
             ? ""
-            : formatCount(totals.countAssumedLosses(), "other round")
+            : formatCount(assumedCount, "other round")
                 + " may have lost writes, which the risk assumes.");
   }
 

@@ -46,14 +46,19 @@ public final class ProfileView {
   public static List<ProfileView> createViews(
       List<TrialSummary> trials, Map<String, JsonNode> settingsByDigest, double targetBound) {
     Map<String, String> sharedSettings = new HashMap<>();
+    Map<String, String> statedSettings = new HashMap<>();
     settingsByDigest.forEach(
-        (digest, settings) ->
-            sharedSettings.put(digest, RecordedSettings.computePlanDigest(settings)));
+        (digest, settings) -> {
+          sharedSettings.put(digest, RecordedSettings.computePlanDigest(settings));
+          statedSettings.put(digest, RecordedSettings.computeStatedPlanDigest(settings));
+        });
     List<ProfileSummary> profiles =
         new FaultLabels(settingsByDigest)
             .addLabels(
                 Pooling.groupProfiles(
-                    trials, digest -> sharedSettings.getOrDefault(digest, digest)));
+                    trials,
+                    digest -> sharedSettings.getOrDefault(digest, digest),
+                    digest -> statedSettings.getOrDefault(digest, digest)));
     AnswerRules rules =
         new AnswerRules(
             profiles,
