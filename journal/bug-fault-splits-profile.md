@@ -30,7 +30,7 @@ different settings keep separate bounds.
 
 **Across nights.** The tester showed the same "yes" with the two faults on separate nights. Plans are now compared with the raised
 time (`CampaignMigrationTest.faultNoneSplitsNoProfileAcrossCampaigns`). MySQL nodes with different semi-sync options still form
-variants if no night ran both one and several rounds.
+variants if no night ran both one and several rounds, but [a loss counts against each](bug-observed-replication-splits-plan.md).
 
 **A regression.** `verify` then failed for such a campaign of 0.2.0, because it compared the published variants with the merged
 profile. That check now uses the earlier split.

@@ -9,8 +9,7 @@ variant of the same servers got "yes".
 
 **Fix.** An unresolved attempt whose servers changed, or have an unknown setting, counts against the same variants as a loss.
 
-**Failed attempt.** Including attempts that observed no servers broke `uncountedFaultCountsAgainstEveryVariantOfItsCampaign`: if
-their campaign observed servers, they count only against that campaign's variants. That rule is unchanged.
+Attempts that observed no servers have [their own fix](bug-unobserved-unresolved-attempt.md).
 
 **Cost.** A pool that includes such an attempt gives no "yes" to repaired servers with the same settings. Omit that night from the report.
 
