@@ -21,8 +21,14 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Map<String, Method> methods;
   private final Object implementation;
+  private final int maxResponseFrames;
 
   public RequestHandler(Map<String, Method> methods, Object implementation) {
+    this(methods, implementation, RpcProtocol.MAX_RESPONSE_FRAMES);
+  }
+
+  RequestHandler(Map<String, Method> methods, Object implementation, int maxResponseFrames) {
+    this.maxResponseFrames = maxResponseFrames;
     this.methods = methods;
     this.implementation = implementation;
   }
@@ -35,7 +41,8 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
             result ->
                 RpcProtocol.encodeResponse(
                     new RpcProtocol.Response(
-                        request.id(), Json.getMapper().valueToTree(result), null)))
+                        request.id(), Json.getMapper().valueToTree(result), null),
+                    maxResponseFrames))
         .exceptionally(failure -> encodeFailure(request, failure))
         // One task writes all frames, so that those of two responses never interleave.
         .thenAcceptAsync(
@@ -72,10 +79,11 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private static List<ByteBuf> encodeFailure(RpcProtocol.Request request, Throwable failure) {
+  private List<ByteBuf> encodeFailure(RpcProtocol.Request request, Throwable failure) {
     LOGGER.debug("Call of {} failed", request.method(), failure);
     return RpcProtocol.encodeResponse(
-        new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure)));
+        new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure)),
+        maxResponseFrames);
   }
 
   /** Stops reading requests from a client that does not read its responses. */

@@ -29,9 +29,6 @@ import org.lossmeter.rpc.RpcException;
 public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_PENDING_CALLS = 4_096;
 
-  /** A longer response does not fit into an array. */
-  private static final int MAX_RESPONSE_FRAMES = Integer.MAX_VALUE / RpcProtocol.MAX_FRAME_BYTES;
-
   private static final long MAX_UNSENT_BYTES = 4L * RpcProtocol.MAX_FRAME_BYTES;
 
   private record Call(
@@ -39,6 +36,7 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final String peer;
   private final EventLoop loop;
+  private final int maxResponseFrames;
   private final Map<Long, Call> pendingCalls = new LinkedHashMap<>();
   private final List<byte[]> responseFrames = new ArrayList<>();
   private @Nullable Channel channel;
@@ -46,8 +44,13 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean failed;
 
   public RpcConnection(String peer, EventLoop loop) {
+    this(peer, loop, RpcProtocol.MAX_RESPONSE_FRAMES);
+  }
+
+  RpcConnection(String peer, EventLoop loop, int maxResponseFrames) {
     this.peer = peer;
     this.loop = loop;
+    this.maxResponseFrames = maxResponseFrames;
   }
 
   public boolean hasFailed() {
@@ -75,6 +78,8 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Fails every pending call with an IOException that describes {@code cause}. */
   public void failCalls(Throwable cause) {
     failed = true;
+    // RpcClient references a failed connection until its next call.
+    responseFrames.clear();
     IOException failure =
         cause instanceof HandshakeException refusal
             ? refusal
@@ -108,8 +113,8 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     responseFrames.add(ByteBufUtil.getBytes(frame));
     if (frame.readableBytes() == RpcProtocol.MAX_FRAME_BYTES) {
-      if (responseFrames.size() >= MAX_RESPONSE_FRAMES) {
-        throw new IOException("the response exceeds " + MAX_RESPONSE_FRAMES + " frames");
+      if (responseFrames.size() >= maxResponseFrames) {
+        throw new IOException("the response exceeds " + maxResponseFrames + " frames");
       }
       return;
     }

@@ -20,6 +20,9 @@ import org.lossmeter.common.Json;
 public final class RpcProtocol {
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
+  /** A longer response does not fit into an array. */
+  static final int MAX_RESPONSE_FRAMES = Integer.MAX_VALUE / MAX_FRAME_BYTES;
+
   record Request(long id, String method, JsonNode arguments) {}
 
   record Response(long id, @Nullable JsonNode result, @Nullable String error) {}
@@ -53,9 +56,18 @@ public final class RpcProtocol {
     return Unpooled.wrappedBuffer(bytes);
   }
 
-  /** Every frame except the last has {@link #MAX_FRAME_BYTES}, so the last may be empty. */
-  static List<ByteBuf> encodeResponse(Response response) {
+  /**
+   * Every frame except the last has {@link #MAX_FRAME_BYTES}, so the last may be empty.
+   *
+   * @throws IllegalArgumentException if {@code response} needs more than {@code maxFrameCount}
+   */
+  static List<ByteBuf> encodeResponse(Response response, int maxFrameCount) {
     byte[] bytes = Json.toBytes(response);
+    int maxBytes = maxFrameCount * MAX_FRAME_BYTES - 1;
+    if (bytes.length > maxBytes) {
+      throw new IllegalArgumentException(
+          "RPC response of " + bytes.length + " bytes exceeds the limit of " + maxBytes);
+    }
     List<ByteBuf> frames = new ArrayList<>();
     for (int offset = 0; offset <= bytes.length; offset += MAX_FRAME_BYTES) {
       frames.add(
