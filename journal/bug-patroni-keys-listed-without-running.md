@@ -19,7 +19,12 @@ comparison, which did not exist before. A Sentinel confirms each group option by
 
 **Open** as `unconfirmed-tool-lines`. No query returns Patroni's node-local keys or the directives of a Sentinel's own process.
 Redis's `maxclients`, and the parameters that pgJDBC sets or `pg_settings` omits, are not compared either. All are passed on as
-written, and no trial was seen to run another value. `SentinelAdminTest.setupRefusesASentinelThatRunsAnotherValue` is expected to fail.
+written, and only a Sentinel's `hz` was seen to run another value. `SentinelAdminTest.setupRefusesASentinelThatRunsAnotherValue` is expected to fail.
+
+**Failed attempt.** A developer (a model) tried `SENTINEL FLUSHCONFIG` on Redis 8.8 and Valkey 9.1. It does write the running
+`tcp-keepalive`, but only into a file on the Sentinel's machine, which set-up on the controller's machine does not read. That file
+is no reliable evidence either. With `hz 20`, Redis wrote 20 and reported `hz:10`, and Valkey wrote 10 and reported `hz:15`. A
+comparison would thus confirm a line that does not run on one, and refuse the same file on the other. It does not help with Patroni.
 
 **Tests.** `ConfigurationInspectorTest.everyNodeRunsTheDynamicSectionOfTheFirst` and `listsOnlyThePatroniKeyThatHasPrecedence`,
 `ParameterCheckTest.refusesAnotherValueInPatronisDynamicConfiguration`.

@@ -38,4 +38,17 @@ between the two servers, the round is inconclusive; no run showed that.
 **Remainder.** `exit-during-patroni-transition`. Without a crash message, a kill during a start looks like the failed start of a
 diverged server, which the stock `pause` produces, and a kill during a demotion looks like that demotion.
 
+**Failed attempt.** A developer (a model) tried the postmaster's exit status as further evidence, on PostgreSQL 15 with
+`log_min_messages = fatal` and without Patroni. Only the failed start logged a line.
+
+| Exit status | Planned | Unplanned |
+|---|---|---|
+| 0 | A fast or immediate shutdown | SIGQUIT during a start or a fast shutdown; a child's SIGKILL just before an immediate shutdown |
+| 1 | A failed start | SIGKILL of the startup process, or of the checkpointer during a fast shutdown |
+| Signal 9 | | SIGKILL of the postmaster |
+
+A crash with status 0 during a demotion leaves the same status and log as the demotion, so these cannot close the issue. They
+would reveal a SIGKILL, but the namespace's first process is a shell, which discards an orphan's status. That narrower fix needs
+another first process for every Patroni node, and was not built.
+
 **Test.** `PatroniCasesTest.exitWithoutACrashMessageIsAnUnplannedFault`, which failed without the fix, and `SupervisedServerTest`.
