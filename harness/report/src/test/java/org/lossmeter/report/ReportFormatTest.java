@@ -16,6 +16,8 @@ import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.result.Expectation;
 import org.xml.sax.InputSource;
 
@@ -107,6 +109,12 @@ class ReportFormatTest {
             "Rerun",
             "lossmeter trial",
             "--set seed=1001");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TEXT", "MARKDOWN"})
+  void rerunCommandOfACampaignHasTheSeedOfTheLosingAttempt(ReportFormat format) throws IOException {
+    assertThat(campaign.renderReport(format)).contains("--set seed=1001 ");
   }
 
   private String queryJUnit(String expression) throws Exception {

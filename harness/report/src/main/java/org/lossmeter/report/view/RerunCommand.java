@@ -37,11 +37,13 @@ final class RerunCommand {
       TrialSettings settings =
           Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed);
       // A setting that an older build did not record decodes as zero, which is not its default.
+      // A campaign's recordedSettings omit the seed.
       List<String> overrides =
           SettingsLoader.formatOverrides(settings).stream()
               .filter(
                   override ->
-                      override.startsWith("replication.")
+                      override.startsWith("seed=")
+                          || override.startsWith("replication.")
                           || !recordedSettings
                               .at("/" + parseKey(override).replace('.', '/'))
                               .isMissingNode())
