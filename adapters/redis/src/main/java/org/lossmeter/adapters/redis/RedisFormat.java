@@ -24,9 +24,13 @@ final class RedisFormat extends ConfigurationFormat {
               + "|requirepass|(master|primary)(auth|user)|user|aclfile|rename-command|replica-serve-stale-data"
               + "|loadmodule|(search|ts|bf|cf)-.*|.*\\..*|(tls|rdma|cluster)-.*");
 
-  /** The isolated directives that the reply to {@code CONFIG GET} lacks without a module. */
+  /**
+   * The isolated directives that the reply to {@code CONFIG GET} lacks without a module, or in
+   * Redis 6.
+   */
   private static final Pattern UNLISTED_NAME =
-      Pattern.compile("user|rename-command|loadmodule|(search|ts|bf|cf)-.*|.*\\..*");
+      Pattern.compile(
+          "user|rename-command|replicaof|cluster-config-file|loadmodule|(search|ts|bf|cf)-.*|.*\\..*");
 
   private static final Map<String, String> ALIASES =
       Map.of(
