@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
 import java.util.List;
+import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
@@ -29,7 +30,7 @@ record ReplicaRestore(AttemptPlan plan, RedisConnector connector, String primary
 
   /**
    * Another tool points a replica at that tool's route to the primary, which a fault between the
-   * nodes would miss.
+   * nodes would miss. It also stores that route in the replica's file, which a restart reads.
    */
   private void selectOwnRoute(String replica) throws IOException {
     if (connector.queryInfo(replica).isPrimary()) {
@@ -38,8 +39,11 @@ record ReplicaRestore(AttemptPlan plan, RedisConnector connector, String primary
     Endpoint route = plan.resolveRoute(replica, primary);
     connector.runQuery(
         replica,
-        RedisConnector.STATUS_TIMEOUT,
-        jedis -> jedis.replicaof(route.host(), route.port()));
+        NodeOperator.TIMEOUT,
+        jedis -> {
+          jedis.replicaof(route.host(), route.port());
+          return jedis.configRewrite();
+        });
   }
 
   /**
