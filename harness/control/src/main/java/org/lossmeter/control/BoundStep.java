@@ -12,19 +12,30 @@ import org.lossmeter.settings.Role;
  *
  * @param durationStart the promotion from which the agent counts the step's duration; null unless
  *     {@link #stopsControllerUntilPromotion}
+ * @param highestTerm for a {@code promote} step, the highest term that is used or reserved
  */
 public record BoundStep(
     String id,
     FaultStep step,
     List<String> targets,
     List<String> peers,
-    @Nullable PromotionCondition durationStart) {
+    @Nullable PromotionCondition durationStart,
+    long highestTerm) {
   public BoundStep(String id, FaultStep step, List<String> targets, List<String> peers) {
-    this(id, step, targets, peers, null);
+    this(id, step, targets, peers, null, 0);
   }
 
   public BoundStep withDurationStart(PromotionCondition promotion) {
-    return new BoundStep(id, step, targets, peers, promotion);
+    return new BoundStep(id, step, targets, peers, promotion, highestTerm);
+  }
+
+  public BoundStep withHighestTerm(long term) {
+    return new BoundStep(id, step, targets, peers, durationStart, term);
+  }
+
+  /** Returns a term for the promotion of {@code target} that no other target gets. */
+  public long computePromotionTerm(String target) {
+    return highestTerm + 1 + targets.indexOf(target);
   }
 
   public boolean stopsControllerUntilPromotion() {

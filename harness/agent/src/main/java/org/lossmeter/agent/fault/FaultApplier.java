@@ -190,7 +190,10 @@ public final class FaultApplier {
 
     @Override
     public void promoteTargets() throws IOException {
-      runCommand((operator, target) -> serverCommands.promoteNode(operator, target.getName()));
+      runCommand(
+          (operator, target) ->
+              serverCommands.promoteNode(
+                  operator, target.getName(), bound.computePromotionTerm(target.getName())));
     }
 
     @Override

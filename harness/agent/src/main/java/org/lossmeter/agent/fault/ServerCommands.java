@@ -33,9 +33,10 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
   }
 
   /**
-   * The old primary is not told. Under the built-in manager, the target needs a term of its own.
+   * The old primary is not told. Under the built-in manager, the target needs a term of its own,
+   * which is at least {@code minTerm}.
    */
-  Effect promoteNode(NodeOperator operator, String node) throws IOException {
+  Effect promoteNode(NodeOperator operator, String node, long minTerm) throws IOException {
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
       NodeStatus before = observer.getStatus(node);
       if (before.primary()) {
@@ -43,10 +44,9 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
       }
       FailoverSettings failover = context.plan().settings().failover();
       if (failover.hasBuiltinManager()) {
-        observer.getAdmin().fence(node, before.term() + 1);
-        observer
-            .getAdmin()
-            .promote(node, before.term() + 1, listOtherNodes(node), failover.applyBacklog());
+        long term = Math.max(minTerm, before.term() + 1);
+        observer.getAdmin().fence(node, term);
+        observer.getAdmin().promote(node, term, listOtherNodes(node), failover.applyBacklog());
       } else {
         operator.promoteNode(node);
       }

@@ -16,13 +16,19 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.BurstRun;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.action.StepDriver;
 
 /** Carries out what the action of one bound step asks for, and observes the effects. */
 final class StepOperations implements StepDriver {
+  /** The terms that a promotion leaves to the elections of a manager that cannot observe it. */
+  private static final int RESERVED_TERM_COUNT = 100;
+
   private final TrialContext context;
   private final StepInjector injector;
   private final FaultState fault;
@@ -48,7 +54,8 @@ final class StepOperations implements StepDriver {
   record FaultState(
       List<ApplyStall> activeStalls,
       ReactionWatch reaction,
-      Supplier<CompletableFuture<Void>> heal) {}
+      Supplier<CompletableFuture<Void>> heal,
+      Supplier<List<StepObservation>> begunSteps) {}
 
   StepOperations(TrialContext context, FaultState fault, BoundStep bound) {
     this.context = context;
@@ -136,13 +143,34 @@ final class StepOperations implements StepDriver {
             ? bound.withDurationStart(context.monitor().describeNextPromotion())
             : bound;
     return injector
-        .sendStep(request)
+        .sendStep(
+            getStep().action() == Action.PROMOTE
+                ? request.withHighestTerm(findHighestTerm())
+                : request)
         .whenComplete(
             (unused, failure) ->
                 agentFailed =
                     failure != null
                         && !getStep().parameters().mayBlock()
                         && !(Failures.unwrapFailure(failure) instanceof TimeoutException));
+  }
+
+  /** A target may have missed an election, whose winner may be down by now. */
+  private long findHighestTerm() {
+    return context.monitor().listObservations().stream()
+            .mapToLong(RoleObservation::term)
+            .max()
+            .orElse(0)
+        + (isCutOffFromManager() ? RESERVED_TERM_COUNT : 0);
+  }
+
+  private boolean isCutOffFromManager() {
+    String manager = Role.FAILOVER_MANAGER.formatName(1);
+    return fault.begunSteps().get().stream()
+        .filter(step -> step.hasImpact(ActionProperties.Impact.LINK_OUTAGE))
+        .filter(step -> step.lastsBeyond(context.clock().getMillis()))
+        .anyMatch(
+            step -> bound.targets().stream().anyMatch(node -> step.affectsLink(manager, node)));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.StepEvidence;
@@ -19,6 +20,36 @@ class FaultStepsTest {
       "{name: stall, action: link-stall, target: database-2, peers: peers}";
   private static final String WAIT = "{action: wait, until: promotion, duration: 8s}";
   private static final String RESTART = "{name: restart, action: restart, target: primary}";
+
+  /** database-2 wins term 2 and dies. The targets have missed that election. */
+  @Test
+  void promoteStepGivesEachTargetAnUnusedTerm() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=redis",
+            "fault.steps=[{action: wait, duration: 1s}, %s, {action: wait, duration: 6s}, {action: promote, targets: [database-1, database-3]}]"
+                .formatted(KILL));
+    trial.runAt(14_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.runAt(15_000, () -> trial.cluster.removeNode("database-2"));
+    trial.runAt(15_000, () -> trial.cluster.setReplica("database-1", 1, null));
+    trial.electAt(18_000, "database-3", 4);
+    trial.runRound();
+
+    BoundStep promote = trial.agent.steps.get(1);
+    assertThat(promote.targets()).map(promote::computePromotionTerm).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void promoteStepLeavesTheNextTermsToAManagerThatCannotReachTheTarget() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=redis",
+            "fault.steps=[%s, {action: promote, target: database-2}, %s]".formatted(STALL, KILL));
+    trial.electAt(14_000, "database-3", 2);
+    trial.runRound();
+
+    assertThat(trial.agent.steps.get(1).computePromotionTerm("database-2")).isEqualTo(102);
+  }
 
   @Test
   void openEffectLastsUntilThePromotion() {
