@@ -58,7 +58,7 @@ class AttemptEndTest extends AgentFixture {
 
   private void publishPhase(Phase phase, Invalidity abort) {
     api.publishProgress(
-            ATTEMPT_ID, new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null, 0))
+            ATTEMPT_ID, new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null, 0, false))
         .join();
   }
 }

@@ -20,7 +20,7 @@ class MetricsServerTest extends AgentFixture {
     startAgent();
     startShell();
     api.publishProgress(
-            ATTEMPT_ID, new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, null, null, 2))
+            ATTEMPT_ID, new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, null, null, 2, false))
         .join();
     api.recordRoundFindings(
             ATTEMPT_ID,

@@ -8,6 +8,7 @@ import org.lossmeter.recording.Invalidity;
  * {@link Phase#DONE}.
  *
  * @param round the number of the current round, from 1; 0 before the first
+ * @param restoreExtended whether a shrinking backlog has extended the restore after {@code round}
  */
 public record AttemptProgress(
     Phase phase,
@@ -19,4 +20,5 @@ public record AttemptProgress(
     @Nullable String awaitedExternalStep,
     @Nullable Invalidity abort,
     @Nullable ControllerMetrics metrics,
-    int round) {}
+    int round,
+    boolean restoreExtended) {}

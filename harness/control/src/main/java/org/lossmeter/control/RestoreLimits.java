@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** The limits of the restore between rounds that the controller and the coordinator share. */
 public final class RestoreLimits {
-  /** The age of a restore after which a shrinking backlog no longer renews its timeout. */
+  /** The most time that a shrinking backlog adds to the timeout of a restore. */
   public static final Duration MAX_EXTENSION = Duration.ofMinutes(6);
 
   private RestoreLimits() {}

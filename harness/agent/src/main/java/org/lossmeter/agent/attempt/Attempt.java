@@ -424,7 +424,8 @@ public final class Attempt {
               null,
               invalidity,
               null,
-              current == null ? 0 : current.round());
+              current == null ? 0 : current.round(),
+              false);
       changes.recordChange();
     }
   }

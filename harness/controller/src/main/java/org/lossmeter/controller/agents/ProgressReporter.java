@@ -20,6 +20,7 @@ public final class ProgressReporter {
   private Phase phase = Phase.SETUP;
   private int round;
   private int roundCount;
+  private boolean restoreExtended;
   private String activity = "starting the processes";
   private @Nullable String awaitedExternalStep;
   private @Nullable Invalidity abort;
@@ -44,8 +45,14 @@ public final class ProgressReporter {
   }
 
   public void setRound(int number, int count) {
+    restoreExtended &= number == round;
     round = number;
     roundCount = count;
+  }
+
+  public void recordRestoreExtension() {
+    restoreExtended = true;
+    publishProgress();
   }
 
   public void setAwaitedExternalStep(@Nullable String step) {
@@ -93,7 +100,8 @@ public final class ProgressReporter {
         awaitedExternalStep,
         abort,
         metrics,
-        round);
+        round,
+        restoreExtended);
   }
 
   public void recordCompleteRead(String node, String readName) {

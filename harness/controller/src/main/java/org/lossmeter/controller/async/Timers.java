@@ -152,7 +152,15 @@ public final class Timers {
    */
   public <T> CompletableFuture<T> callWithRetries(
       String description, Duration timeout, Supplier<CompletableFuture<T>> attempt) {
-    long startNanos = getNanos();
+    return callWithRetries(description, getNanos(), timeout, attempt);
+  }
+
+  /** Continues earlier retries: {@code timeout} counts from {@code startNanos}. */
+  public <T> CompletableFuture<T> callWithRetries(
+      String description,
+      long startNanos,
+      Duration timeout,
+      Supplier<CompletableFuture<T>> attempt) {
     CompletableFuture<T> success = new CompletableFuture<>();
     CompletableFuture<Void> loop = new CompletableFuture<>();
     BiFunction<T, @Nullable Throwable, Boolean> handleAttempt =

@@ -1,6 +1,8 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +47,7 @@ final class ClusterRestore {
   private final ReadObservation read;
   private final String cursor;
   private final Duration timeout;
-  private final long renewalEndMillis;
+  private final long startNanos;
   private @Nullable CompletableFuture<Void> latestAttempt;
 
   /**
@@ -74,8 +76,9 @@ final class ClusterRestore {
     this.timeout =
         BASE_TIMEOUT
             .plus(failover.hasBuiltinManager() ? Duration.ZERO : failover.deadline())
-            .plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR);
-    this.renewalEndMillis = context.clock().getMillis() + RestoreLimits.MAX_EXTENSION.toMillis();
+            .plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR)
+            .truncatedTo(ChronoUnit.SECONDS);
+    this.startNanos = context.timers().getNanos();
   }
 
   /** Completes once every other node is a replica that has caught up. */
@@ -97,9 +100,14 @@ final class ClusterRestore {
    */
   private CompletableFuture<Void> retryRestore(@Nullable LagSample previousSample) {
     Timers timers = context.timers();
+    Duration elapsed = measureElapsed();
+    Duration period = Collections.min(List.of(timeout, computeMaxDuration().minus(elapsed)));
     CompletableFuture<Void> restored =
         timers.callWithRetries(
-            "the restore", timeout, () -> timers.awaitReply(continueAttempt(), timeout));
+            "the restore",
+            startNanos,
+            elapsed.plus(period),
+            () -> timers.awaitReply(continueAttempt(), period));
     CompletableFuture<LagSample> earlier =
         previousSample != null
             ? CompletableFuture.completedFuture(previousSample)
@@ -110,15 +118,31 @@ final class ClusterRestore {
     return restored.exceptionallyCompose(
         failure ->
             Failures.unwrapFailure(failure) instanceof PermanentSetupException
-                    || context.clock().getMillis() > renewalEndMillis
+                    || measureElapsed().compareTo(computeMaxDuration()) >= 0
                 ? restored
                 : earlier.thenCompose(sample -> retryIfCatchingUp(sample, restored)));
+  }
+
+  private Duration measureElapsed() {
+    return Duration.ofNanos(context.timers().getNanos() - startNanos)
+        .truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private Duration computeMaxDuration() {
+    return timeout.plus(RestoreLimits.MAX_EXTENSION);
   }
 
   private CompletableFuture<Void> retryIfCatchingUp(
       LagSample earlier, CompletableFuture<Void> failed) {
     return LagSample.takeSample(context, read.node())
-        .thenCompose(sample -> sample.hasSmallerBacklog(earlier) ? retryRestore(sample) : failed);
+        .thenCompose(
+            sample -> {
+              if (!sample.hasSmallerBacklog(earlier)) {
+                return failed;
+              }
+              context.progress().recordRestoreExtension();
+              return retryRestore(sample);
+            });
   }
 
   /** An attempt that outlasted a timeout may still be running, or have succeeded since. */

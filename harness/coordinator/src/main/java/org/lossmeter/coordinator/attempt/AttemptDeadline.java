@@ -36,6 +36,7 @@ final class AttemptDeadline {
   private Duration loadDuration;
   private long sentCount;
   private int round = 1;
+  private boolean restoreExtended;
 
   AttemptDeadline(TrialSettings settings) {
     this.settings = settings;
@@ -58,8 +59,14 @@ final class AttemptDeadline {
   void recordRound(int newRound, Duration elapsed) {
     if (newRound > round) {
       round = newRound;
+      restoreExtended = false;
       loadDuration = Collections.max(List.of(loadDuration, elapsed));
     }
+  }
+
+  /** The controller has seen a replica catch up, so the current round's restore did not hang. */
+  void recordRestoreExtension() {
+    restoreExtended = true;
   }
 
   /** Allows half the load's duration for replica catch-up and the final read. */
@@ -68,7 +75,7 @@ final class AttemptDeadline {
     Duration phases =
         FIXED_ALLOWANCE
             .plus(settings.load().autoRate() ? RATE_SEARCH_ALLOWANCE : Duration.ZERO)
-            .plus(settings.fault().count() > 1 ? RestoreLimits.MAX_EXTENSION : Duration.ZERO)
+            .plus(restoreExtended ? RestoreLimits.MAX_EXTENSION : Duration.ZERO)
             .plus(loadDuration)
             .plus(loadDuration.dividedBy(2))
             .plus(settings.load().computeOutcomeTimeout())

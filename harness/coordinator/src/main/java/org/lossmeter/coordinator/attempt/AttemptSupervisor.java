@@ -47,6 +47,9 @@ public final class AttemptSupervisor {
     if (progress != null) {
       deadline.recordProgress(progress.sent(), elapsed);
       deadline.recordRound(progress.round(), elapsed);
+      if (progress.restoreExtended()) {
+        deadline.recordRestoreExtension();
+      }
       if (progress.abort() != null) {
         return Optional.of(poll.attributeError(progress.abort(), faults));
       }

@@ -41,10 +41,15 @@ class AttemptDeadlineTest {
 
   @Test
   void coversTheExtensionOfARestore() {
-    assertThat(
-            createDeadline("fault.count=2", "fault.varied=false", "fault.at=5s").computeTimeout())
-        .isGreaterThanOrEqualTo(
-            createDeadline("fault.at=5s").computeTimeout().plus(RestoreLimits.MAX_EXTENSION));
+    Duration timeout = createDeadline("fault.at=5s").computeTimeout();
+    AttemptDeadline deadline = createDeadline("fault.count=2", "fault.varied=false", "fault.at=5s");
+    assertThat(deadline.computeTimeout()).isEqualTo(timeout);
+
+    deadline.recordRestoreExtension();
+    assertThat(deadline.computeTimeout()).isEqualTo(timeout.plus(RestoreLimits.MAX_EXTENSION));
+
+    deadline.recordRound(2, Duration.ZERO);
+    assertThat(deadline.computeTimeout()).isEqualTo(timeout);
   }
 
   private static AttemptDeadline createDeadline(String... overrides) {

@@ -152,10 +152,21 @@ class AttemptPollTest {
         .contains(Invalidity.Cause.AGENT_LOST);
   }
 
+  @Test
+  void onlyAnExtendedRestorePostponesTheDeadline() {
+    Duration elapsed = new AttemptDeadline(PLAN.settings()).computeTimeout().plusMinutes(5);
+    AttemptSupervisor supervisor = new AttemptSupervisor(PLAN);
+    AttemptProgress extended =
+        new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, null, null, 1, true);
+
+    assertThat(findEnd(supervisor, 1, null, elapsed)).isPresent();
+    assertThat(supervisor.findEnd(createPoll(Phase.LOAD), extended, elapsed, ERROR)).isEmpty();
+  }
+
   private Optional<Invalidity> findEnd(
       AttemptSupervisor supervisor, int round, @Nullable Invalidity abort, Duration elapsed) {
     AttemptProgress progress =
-        new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, abort, null, round);
+        new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, abort, null, round, false);
     return supervisor.findEnd(
         createPoll(Phase.LOAD), progress, elapsed, InvalidityRules.COORDINATOR_EXIT);
   }

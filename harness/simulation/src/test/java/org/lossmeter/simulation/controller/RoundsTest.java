@@ -121,14 +121,43 @@ class RoundsTest {
     assertThat(trial.getObservations().rounds()).hasSize(1);
   }
 
+  /** The first timeout is about 7 minutes after 25 minutes of load, and 10 after 40. */
+  @ParameterizedTest
+  @CsvSource({"1500, 600", "2400, 900"})
+  void lateRestoreAlsoAwaitsAReplicaWhoseLagShrinks(int faultSeconds, int restoreSeconds) {
+    FakeTrial trial =
+        createTrial(
+            2, "fault.at=" + faultSeconds + "s", "load.duration=" + (faultSeconds + 2) + "s");
+    scheduleBacklog(trial, 1_000L * (faultSeconds + 20), 12_000, 110, restoreSeconds);
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(2);
+  }
+
+  @Test
+  void failureOfARenewedRestoreStatesItsWholeDuration() {
+    FakeTrial trial = createTrialWithBacklog(12_000, 110, 1_200);
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().earlyEnd())
+        .containsPattern("did not succeed within 48\\ds: not caught up");
+    assertThat(trial.agent.progress.restoreExtended()).isTrue();
+  }
+
   private static FakeTrial createTrialWithBacklog(int backlog, int applyRate, int restoreSeconds) {
     FakeTrial trial = createTrial(2);
+    scheduleBacklog(trial, 30_000, backlog, applyRate, restoreSeconds);
+    return trial;
+  }
+
+  private static void scheduleBacklog(
+      FakeTrial trial, long startMillis, int backlog, int applyRate, int restoreSeconds) {
     trial.cluster.restoreFailure = new IOException("not caught up");
     for (int second = 0; second < restoreSeconds; second += 5) {
       long primaryOffset = backlog + 100L * second;
       long replicaOffset = (long) applyRate * second;
       trial.runAt(
-          30_000 + 1_000L * second,
+          startMillis + 1_000L * second,
           () -> {
             String primary = trial.cluster.findPrimary().orElseThrow();
             long term = trial.cluster.getStatus(primary).join().term();
@@ -139,8 +168,7 @@ class RoundsTest {
             trial.cluster.offset = replicaOffset;
           });
     }
-    trial.runAt(30_000 + 1_000L * restoreSeconds, () -> trial.cluster.restoreFailure = null);
-    return trial;
+    trial.runAt(startMillis + 1_000L * restoreSeconds, () -> trial.cluster.restoreFailure = null);
   }
 
   @Test

@@ -143,7 +143,8 @@ final class SimulatedController {
     agents
         .apply(getAgent())
         .publishProgress(
-            plan.attemptId(), new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null, 0))
+            plan.attemptId(),
+            new AttemptProgress(phase, 0, 0, 0, 0, "", null, abort, null, 0, false))
         .join();
   }
 
