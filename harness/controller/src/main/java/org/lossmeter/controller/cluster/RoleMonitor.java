@@ -47,6 +47,7 @@ public final class RoleMonitor {
   private final Duration settleTime;
   private final List<NodeState> nodes;
   private boolean toolElecting;
+  private boolean toolReplied;
   private long lastTaskMillis;
   private long lastSaveMillis;
   private long lastGapEndMillis;
@@ -164,6 +165,11 @@ public final class RoleMonitor {
 
   public boolean isElectionUnderWay() {
     return nodesReportTerms ? NodeStatus.hasTermWithoutPrimary(listStatuses()) : toolElecting;
+  }
+
+  /** Like {@link #isElectionUnderWay}, but false while the failover tool is unreachable. */
+  public boolean isElectionObserved() {
+    return isElectionUnderWay() && (nodesReportTerms || toolReplied);
   }
 
   long getLastChangeMillis() {
@@ -288,12 +294,13 @@ public final class RoleMonitor {
     long requestMillis = clock.getMillis();
     return timers
         .awaitReply(cluster.isElectionUnderWay(), STATUS_TIMEOUT)
-        .exceptionally(failure -> true)
+        .handle((electing, failure) -> Optional.ofNullable(electing))
         .thenAccept(
-            electing -> {
+            reply -> {
               detectGap();
               if (requestMillis >= lastGapEndMillis) {
-                toolElecting = electing;
+                toolReplied = reply.isPresent();
+                toolElecting = reply.orElse(true);
                 recordChanges();
               }
             });

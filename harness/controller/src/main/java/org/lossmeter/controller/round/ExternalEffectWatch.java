@@ -41,6 +41,9 @@ final class ExternalEffectWatch {
   /** The last sample after which every node was seen in its initial state. */
   private long unchangedMillis;
 
+  /** Whether another tool has counted as electing since before the marker. */
+  private boolean earlierElection;
+
   private boolean heartbeatEnabled;
   private boolean heartbeatPending;
   private boolean heartbeatSent;
@@ -62,6 +65,9 @@ final class ExternalEffectWatch {
     this.markerMillis = samples.lastKey();
     this.unchangedMillis = markerMillis;
     this.unconfirmedCommits = new UnconfirmedCommitWatch(context);
+    this.earlierElection =
+        !context.getFailoverSettings().hasBuiltinManager()
+            && context.monitor().isElectionUnderWay();
     recordStall(markerMillis);
   }
 
@@ -185,7 +191,8 @@ final class ExternalEffectWatch {
         initialStates.keySet().stream()
             .filter(node -> !Objects.equals(initialStates.get(node), states.get(node)))
             .toList();
-    if (changedNodes.isEmpty() && !context.monitor().isElectionUnderWay()) {
+    earlierElection &= context.monitor().isElectionUnderWay();
+    if (changedNodes.isEmpty() && (earlierElection || !context.monitor().isElectionObserved())) {
       unchangedMillis = sample.millis();
       contact.recordSample(sample.millis(), context.monitor().listStatuses());
       if (idle) {

@@ -56,6 +56,7 @@ final class IdlePrimaryWatch {
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
   private final ProcessGraph topology;
+  private final SuccessorLoadWatch successorLoad;
   private final Set<String> injectedSteps = new HashSet<>();
   private final Map<String, Duration> delayByStep = new HashMap<>();
   private final Set<String> idleBeforeSteps = new HashSet<>();
@@ -100,6 +101,7 @@ final class IdlePrimaryWatch {
     this.context = context;
     this.harnessFaults = harnessFaults;
     this.topology = context.plan().settings().createProcessGraph();
+    this.successorLoad = new SuccessorLoadWatch(context.monitor(), this::queryCommitWait);
   }
 
   /**
@@ -112,6 +114,9 @@ final class IdlePrimaryWatch {
   /** {@code marked} holds the counters at the marker of {@code step}. */
   void recordInjection(FaultStep step, LoadObservation marked, List<StepObservation> begunSteps) {
     recordSample(marked, begunSteps);
+    if (hitsIdleSuccessor(step, begunSteps)) {
+      idleBeforeSteps.add(step.name());
+    }
     injectedSteps.add(step.name());
     findDelay(step).ifPresent(delay -> delayByStep.put(step.name(), delay));
     if (watchedPrimary != null && !hasFailoverBegun()) {
@@ -122,6 +127,19 @@ final class IdlePrimaryWatch {
         idleBeforeSteps.add(step.name());
       }
     }
+  }
+
+  private boolean hitsIdleSuccessor(FaultStep step, List<StepObservation> begunSteps) {
+    List<StepObservation> steps = listInjectedSteps(begunSteps);
+    return begunSteps.stream()
+        .filter(begun -> begun.name().equals(step.name()))
+        .flatMap(begun -> successorLoad.findIdlePeriod(begun).stream())
+        .anyMatch(
+            period -> exceedsIdleLimit(period.start(), computeMaxIdleMillis(steps, period.node())));
+  }
+
+  private List<StepObservation> listInjectedSteps(List<StepObservation> begunSteps) {
+    return begunSteps.stream().filter(step -> injectedSteps.contains(step.name())).toList();
   }
 
   /** Returns the longest time for which {@code step} holds one operation, if that is bounded. */
@@ -157,8 +175,9 @@ final class IdlePrimaryWatch {
     long earlierShortageCount = replicaShortageCount;
     lastSample = sample;
     replicaShortageCount = context.workers().getHistory().countReplicaShortages();
-    List<StepObservation> steps =
-        begunSteps.stream().filter(step -> injectedSteps.contains(step.name())).toList();
+    List<StepObservation> steps = listInjectedSteps(begunSteps);
+    successorLoad.recordSample(
+        interval, steps, node -> mayWithholdAcks(steps, node) || hasDiskFault(steps, node));
     String primary = updatePrimary(steps).orElse(null);
     if (primary == null || mayWithholdAcks(steps, primary)) {
       stopWatching();
@@ -197,6 +216,11 @@ final class IdlePrimaryWatch {
       recordLoad(primary);
       loadSeen = false;
     }
+    if (mayRoutersLackPrimary()) {
+      loadSeen = false;
+      pendingSteps.clear();
+      baselineByStep.clear();
+    }
     steps.stream().filter(step -> pendingSteps.contains(step.name())).forEach(this::checkStep);
   }
 
@@ -220,8 +244,21 @@ final class IdlePrimaryWatch {
     return hasFailoverBegun() ? Optional.empty() : Optional.of(lastPrimaries.get(0));
   }
 
+  /**
+   * Only the built-in manager's election is visible on the nodes. Another tool also counts as
+   * electing while it is unreachable, so its state explains nothing while the primary replies.
+   */
   private boolean hasFailoverBegun() {
-    return lastPrimaries.size() != 1 || context.monitor().isElectionUnderWay();
+    return lastPrimaries.size() != 1
+        || (context.monitor().isElectionUnderWay()
+            && (context.getFailoverSettings().hasBuiltinManager()
+                || context.monitor().listStatuses().stream().noneMatch(NodeStatus::primary)));
+  }
+
+  /** A router forwards writes only to the node that the failover tool reports as its leader. */
+  private boolean mayRoutersLackPrimary() {
+    return !topology.listProcesses(ProcessKind.ROUTER).isEmpty()
+        && context.monitor().isElectionUnderWay();
   }
 
   /** Returns {@code primary} and each successor to which all of its clients may have moved. */
@@ -337,13 +374,12 @@ final class IdlePrimaryWatch {
     return step.resolveProperties().evidence() == Evidence.DISK_OPERATIONS;
   }
 
-  /** No write depends on the built-in manager. */
+  /** No write depends on a failover tool that only monitors the nodes. */
   private boolean disturbsOtherProcess(StepObservation step) {
-    boolean builtinManager = context.getFailoverSettings().hasBuiltinManager();
     return !step.resolveProperties().affectsLinks()
         && step.mayCauseElection()
         && step.targets().stream()
-            .filter(target -> !builtinManager || !topology.hasKind(target, ProcessKind.MONITOR))
+            .filter(target -> !topology.hasKind(target, ProcessKind.MONITOR))
             .anyMatch(target -> !topology.hasKind(target, ProcessKind.DATABASE));
   }
 
@@ -467,9 +503,12 @@ final class IdlePrimaryWatch {
   }
 
   private boolean isIdleSince(LoadObservation start) {
+    return idle && exceedsIdleLimit(start, maxIdleMillis);
+  }
+
+  private boolean exceedsIdleLimit(LoadObservation start, long limitMillis) {
     LoadInterval interval = new LoadInterval(start, lastSample);
-    return idle
-        && interval.countIncrease(LoadObservation::millis) > maxIdleMillis
+    return interval.countIncrease(LoadObservation::millis) > limitMillis
         && interval.countIncrease(load -> load.countOffered() - load.stalled()) >= MIN_WRITE_COUNT;
   }
 }

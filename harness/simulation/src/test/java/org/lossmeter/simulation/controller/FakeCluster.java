@@ -31,6 +31,11 @@ final class FakeCluster implements ClusterPort {
   Runnable restoreListener = () -> {};
   int confirmationCount;
   boolean electing;
+  boolean toolReachable = true;
+
+  /** The only node on which {@link #unconfirmedCommit} waits; null for every node. */
+  @Nullable String waitingNode;
+
   OptionalLong unconfirmedCommit = OptionalLong.empty();
   String version = "1";
   String fsync = "on";
@@ -116,7 +121,9 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
-    return CompletableFuture.completedFuture(electing);
+    return toolReachable
+        ? CompletableFuture.completedFuture(electing)
+        : CompletableFuture.failedFuture(new IOException("the tool refused the connection"));
   }
 
   @Override
@@ -132,7 +139,10 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
-    return CompletableFuture.completedFuture(unconfirmedCommit);
+    return CompletableFuture.completedFuture(
+        waitingNode == null || waitingNode.equals(primary)
+            ? unconfirmedCommit
+            : OptionalLong.empty());
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +103,116 @@ class IdlePrimaryTest {
     trial.runAt(21_000, () -> trial.worker.capacity = 1_000);
 
     assertThat(trial.runRound().harness().idleSteps()).isEmpty();
+  }
+
+  /** The tool reports an election, or does not reply, from 10.5 s until the promotion. */
+  @ParameterizedTest
+  @CsvSource({
+    "redis, sentinel, false, 0, true",
+    "redis, sentinel, false, 1000, false",
+    "redis, sentinel, true, 0, true",
+    "postgresql, patroni, false, 0, true",
+    "postgresql, patroni, true, 0, true",
+    "postgresql, patroni, true, 1000, false"
+  })
+  void toolsStateDoesNotExcuseAnIdlePrimaryAtTheFault(
+      String database, String manager, boolean reachable, long capacity, boolean expected) {
+    FakeTrial trial =
+        createToolTrial(
+            database,
+            manager,
+            "{action: link-stall, target: replica-1, peers: primary}, {action: wait, duration: 5s}, "
+                + FakeTrial.KILL);
+    scheduleToolElection(trial, reachable);
+    trial.runAt(12_000, () -> trial.worker.capacity = capacity);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  /** HAProxy has no server while Patroni reports no leader. No client follows a Sentinel. */
+  @ParameterizedTest
+  @CsvSource({"redis, sentinel, true", "postgresql, patroni, false"})
+  void toolsElectionExcusesMissingAcksOnlyBehindARouter(
+      String database, String manager, boolean expected) {
+    FakeTrial trial =
+        createToolTrial(
+            database,
+            manager,
+            "{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}");
+    scheduleToolElection(trial, false);
+    trial.runAt(9_900, () -> trial.worker.capacity = 0);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  @Test
+  void stoppedSentinelExplainsNoIdleTime() {
+    FakeTrial trial =
+        createToolTrial(
+            "redis",
+            "sentinel",
+            "{action: signal, signal: stop, target: failover-manager, duration: 6s}, {action: wait, duration: 5s}, "
+                + FakeTrial.KILL);
+    trial.runAt(12_000, () -> trial.worker.capacity = 0);
+
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
+
+  private static FakeTrial createToolTrial(String database, String manager, String steps) {
+    return new FakeTrial(
+        "database.type=" + database,
+        "failover.manager=" + manager,
+        "replication.mode=async",
+        "fault.steps=[" + steps + "]");
+  }
+
+  private static void scheduleToolElection(FakeTrial trial, boolean reachable) {
+    trial.runAt(
+        10_500,
+        () -> {
+          trial.cluster.toolReachable = reachable;
+          trial.cluster.electing = true;
+        });
+    trial.runAt(
+        18_000,
+        () -> {
+          trial.cluster.toolReachable = true;
+          trial.cluster.electing = false;
+        });
+  }
+
+  /**
+   * Commits wait on database-1, which stays writable. database-2 is promoted at 13 s, and is killed
+   * at {@code killMillis}.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "builtin, 0, database-1, 15000, true",
+    "external, 0, database-1, 15000, true",
+    "builtin, 1000, database-1, 15000, false",
+    "builtin, 0, , 15000, false",
+    "builtin, 0, database-1, 13300, false"
+  })
+  void waitOnTheOldPrimaryIsNoLoadOnItsSuccessor(
+      String manager,
+      long capacity,
+      @Nullable String waitingNode,
+      long killMillis,
+      boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "failover.manager=" + manager,
+            "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: %dms}, {name: fault, action: signal, signal: kill, target: database-2}]"
+                .formatted(killMillis - 10_000));
+    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.cluster.waitingNode = waitingNode;
+    trial.runAt(10_100, () -> trial.worker.capacity = 0);
+    trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.runAt(13_000, () -> trial.worker.destination = "database-2");
+    trial.runAt(13_100, () -> trial.worker.capacity = capacity);
+    trial.electAt(18_000, "database-3", 3);
+
+    assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
   }
 
   /** A tool that fences the old primary in the network gives the same observations. */
