@@ -24,16 +24,23 @@ final class ExternalWindows {
   private final NavigableMap<Long, LoadObservation> samples = new TreeMap<>();
   private final Map<String, ToLongFunction<StepObservation>> effectMillisByStep = new HashMap<>();
   private final Map<String, ExternalEffectWatch> watchByExternalStep = new HashMap<>();
+  private final UnconfirmedCommitWatch unconfirmedCommits;
+
+  /** Unlike {@code samples}, these do not wait for the status of a silent node. */
+  private final NavigableMap<Long, LoadObservation> periodicSamples = new TreeMap<>();
+
   private @Nullable ExternalEffectWatch lastWatch;
 
   ExternalWindows(TrialContext context) {
     this.context = context;
+    this.unconfirmedCommits = new UnconfirmedCommitWatch(context);
   }
 
   /** {@code marked} holds the counters at the marker of {@code step}. */
   void recordInjection(FaultStep step, LoadObservation marked) {
     stopSampling();
     samples.put(marked.millis(), marked);
+    periodicSamples.put(marked.millis(), marked);
     ExternalEffectWatch watch = new ExternalEffectWatch(context, samples);
     effectMillisByStep.put(
         step.name(),
@@ -46,6 +53,17 @@ final class ExternalWindows {
         step.describeAction().external() && step.describeAction().evidence() != Evidence.LAG);
   }
 
+  /** Looks for waiting commits while acks are missing. Only the window of a later step needs it. */
+  void recordSample(LoadObservation sample) {
+    Map.Entry<Long, LoadObservation> previous = periodicSamples.lowerEntry(sample.millis());
+    if (previous != null) {
+      periodicSamples.put(sample.millis(), sample);
+      if (!hasAcks(new LoadInterval(previous.getValue(), sample))) {
+        unconfirmedCommits.queryPrimary();
+      }
+    }
+  }
+
   /** Ends the sampling. No window starts before the marker of the first injection. */
   RoundObservation addWindows(RoundObservation round) {
     stopSampling();
@@ -55,14 +73,12 @@ final class ExternalWindows {
       return round;
     }
     return round
-        .withExternalWindow(findWindow(injections.get(0), LoadWindow.LENGTH_MILLIS))
+        .withExternalWindow(
+            findWindow(samples, findEffectMillis(injections.get(0)), LoadWindow.LENGTH_MILLIS))
         .withStepWindows(
             injections.stream()
                 .skip(1)
-                .collect(
-                    Collectors.toMap(
-                        StepObservation::name,
-                        step -> findWindow(step, LoadRules.STEP_WINDOW_MILLIS))));
+                .collect(Collectors.toMap(StepObservation::name, this::findStepWindow)));
   }
 
   /**
@@ -79,13 +95,38 @@ final class ExternalWindows {
     }
   }
 
-  private LoadInterval findWindow(StepObservation step, long lengthMillis) {
-    LoadObservation end =
-        findSample(Objects.requireNonNull(effectMillisByStep.get(step.name())).applyAsLong(step));
-    return new LoadInterval(findSample(end.millis() - lengthMillis), end);
+  /**
+   * No ack is possible while commits wait without any confirmation. If that lasts until the effect
+   * of {@code step}, its window ends at the start of the wait.
+   */
+  private LoadInterval findStepWindow(StepObservation step) {
+    long effectMillis = findEffectMillis(step);
+    LoadInterval window = findWindow(samples, effectMillis, LoadRules.STEP_WINDOW_MILLIS);
+    long waitStartMillis = unconfirmedCommits.findWaitStartMillis(effectMillis);
+    if (hasAcks(window) || waitStartMillis == effectMillis) {
+      return window;
+    }
+    LoadInterval beforeWait =
+        findWindow(periodicSamples, waitStartMillis, LoadRules.STEP_WINDOW_MILLIS);
+    return hasAcks(beforeWait) ? beforeWait : window;
   }
 
-  private LoadObservation findSample(long millis) {
+  private static boolean hasAcks(LoadInterval interval) {
+    return interval.countIncrease(LoadObservation::countAcknowledged) > 0;
+  }
+
+  private long findEffectMillis(StepObservation step) {
+    return Objects.requireNonNull(effectMillisByStep.get(step.name())).applyAsLong(step);
+  }
+
+  private static LoadInterval findWindow(
+      NavigableMap<Long, LoadObservation> samples, long endMillis, long lengthMillis) {
+    LoadObservation end = findSample(samples, endMillis);
+    return new LoadInterval(findSample(samples, end.millis() - lengthMillis), end);
+  }
+
+  private static LoadObservation findSample(
+      NavigableMap<Long, LoadObservation> samples, long millis) {
     return Objects.requireNonNullElse(samples.floorEntry(millis), samples.firstEntry()).getValue();
   }
 }

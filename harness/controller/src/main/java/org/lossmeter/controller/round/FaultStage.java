@@ -369,6 +369,11 @@ final class FaultStage {
       injectionListener.accept(marked.millis());
       outages.recordSample(marked);
       earlierLimitRefusalCount = context.workers().getHistory().countLimitRefusals();
+      boolean hasLaterInjection =
+          round.draw().steps().stream()
+                  .filter(drawn -> drawn.describeAction().injectsFault())
+                  .count()
+              > 1;
       context
           .workers()
           .setSampleListener(
@@ -376,6 +381,9 @@ final class FaultStage {
                 recordOffers(sample);
                 injections.recordStall();
                 idlePrimary.recordSample(sample, run.listStepsSoFar());
+                if (hasLaterInjection) {
+                  externalWindows.recordSample(sample);
+                }
               });
     }
     idlePrimary.recordInjection(step, marked, run.listStepsSoFar());

@@ -73,6 +73,67 @@ class ExternalWindowTest {
         .isEqualTo(idleMillis > 0);
   }
 
+  /**
+   * A hook stops the replicas at 20 s, which ends the acks. Commit 1 waits from {@code waitMillis},
+   * and {@code laterCommit}, if any, from 24 s. The primary is killed at 25 s.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "external, hook: kill | 20000 | 1 | false",
+        "signal, signal: kill | 20000 | 1 | false",
+        "external, hook: kill | 21000 | 1 | true",
+        "external, hook: kill | 20000 | 2 | true",
+        "external, hook: kill | 20000 |   | true",
+        "signal, signal: kill | 20000 |   | true"
+      })
+  void commitThatWaitsForStoppedReplicasShowsLoadAtALaterStep(
+      String action, long waitMillis, @Nullable Long laterCommit, boolean expectedIdle) {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{action: external, hook: stop, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: %s, target: primary}]"
+                .formatted(action));
+    trial.runAt(20_000, () -> trial.cluster.removeNode("database-2"));
+    trial.runAt(20_000, () -> trial.cluster.silentNodes.add("database-3"));
+    trial.runAt(28_000, trial.cluster.silentNodes::clear);
+    trial.runAt(20_000, () -> trial.worker.capacity = 0);
+    trial.runAt(waitMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    trial.runAt(
+        24_000,
+        () ->
+            trial.cluster.unconfirmedCommit =
+                laterCommit == null ? OptionalLong.empty() : OptionalLong.of(laterCommit));
+    trial.runAt(25_250, () -> trial.cluster.removeNode("database-1"));
+    trial.electAt(28_500, "database-2", 2);
+
+    LoadInterval window = trial.runRound().stepWindows().get("fault");
+    assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
+        .isEqualTo(expectedIdle);
+  }
+
+  /** The Sentinel becomes unreachable during the hook, or reports an election since before it. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 4000", "true, 0", "true, 4000"})
+  void toolsStateDoesNotDateASlowKill(boolean reachable, long idleMillis) {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=redis",
+            "failover.manager=sentinel",
+            "fault.steps=[{action: link-stall, target: failover-manager, peers: primary}, {action: wait, duration: 5s}, {name: fault, action: external, hook: slow, target: primary}]");
+    trial.runAt(12_000, () -> trial.cluster.electing = reachable);
+    trial.runAt(17_000, () -> trial.cluster.toolReachable = reachable);
+    trial.runAt(25_000 - idleMillis, () -> trial.worker.capacity = 0);
+    trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
+    trial.electAt(28_500, "database-2", 2);
+    trial.runAt(28_500, () -> trial.cluster.electing = false);
+    trial.runAt(28_500, () -> trial.cluster.toolReachable = true);
+
+    LoadInterval window = trial.runRound().stepWindows().get("fault");
+    assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
+        .isEqualTo(idleMillis > 0);
+  }
+
   /** The tool detects the partition in 3 s. The stated 8 s put the partition at the last ack. */
   @ParameterizedTest
   @ValueSource(longs = {10_000, 25_000, 27_000})
