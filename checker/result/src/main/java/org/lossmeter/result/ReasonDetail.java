@@ -102,6 +102,9 @@ public enum ReasonDetail {
   CONCURRENT_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s restarted as a primary while its successor was promoted, and may have lacked its acks"),
+  POSSIBLE_REELECTION(
+      Reason.UNREAD_PRIMARY,
+      "%s stayed writable during a later election, and may have served as a new primary without a read"),
   UNOBSERVED_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s acknowledged writes, but was not observed as a primary during the fault"),

@@ -100,6 +100,16 @@ final class PrimaryRules {
         .filter(this::hasServedBesideSuccessor)
         .map(promotion -> Unverified.ofUnobserved(ReasonDetail.UNREAD_SUCCESSOR, promotion.node()))
         .forEach(unverified::add);
+    TermlessReelection reelection = new TermlessReelection(round, history, successors, untilMillis);
+    tenures.stream()
+        .map(Tenure::promotion)
+        .distinct()
+        .filter(promotion -> !promotion.equals(tenures.get(tenures.size() - 1).promotion()))
+        .filter(promotion -> mayHidePrimary(reelection.selectPossibleAcks(promotion, uncovered)))
+        .map(
+            promotion ->
+                Unverified.ofUnobserved(ReasonDetail.POSSIBLE_REELECTION, promotion.node()))
+        .forEach(unverified::add);
     acks.findUnobservedAcks(findCutMillis(), untilMillis).entrySet().stream()
         .filter(entry -> !areInLinearLog(entry.getValue()))
         .map(entry -> Unverified.ofUnobserved(ReasonDetail.UNOBSERVED_PRIMARY, entry.getKey()))

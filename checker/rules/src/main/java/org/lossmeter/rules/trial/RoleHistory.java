@@ -31,9 +31,11 @@ public final class RoleHistory {
 
     /** Returns the primary towards whose settle time this state counts. */
     Optional<RoleObservation> findStablePrimary() {
-      return facts.electing() || facts.gapStartMillis() != null
-          ? Optional.empty()
-          : findSolePrimary();
+      return allowsElection() ? Optional.empty() : findSolePrimary();
+    }
+
+    boolean allowsElection() {
+      return facts.electing() || facts.gapStartMillis() != null;
     }
 
     /** An election or another primary ends a settlement, but silence does not. */
@@ -527,6 +529,45 @@ public final class RoleHistory {
         && findObservation(promotion.node(), millis, RoleHistory::hasReplied)
             .filter(role -> role.role() == NodeRole.PRIMARY && isSameProcess(role, promotion))
             .isPresent();
+  }
+
+  /** Returns when a poll first found the node of {@code promotion} silent, demoted or restarted. */
+  Optional<Long> findInterruption(RoleObservation promotion) {
+    return findOtherState(promotion, role -> role.role() != NodeRole.UNOBSERVED);
+  }
+
+  /** Returns when the node of {@code promotion} first replied as a replica or a new process. */
+  Optional<Long> findContradictingReply(RoleObservation promotion) {
+    return findOtherState(promotion, RoleHistory::hasReplied);
+  }
+
+  private Optional<Long> findOtherState(
+      RoleObservation promotion, Predicate<RoleObservation> condition) {
+    return streamObservations(promotion.node(), promotion.millis(), Long.MAX_VALUE)
+        .filter(condition)
+        .filter(role -> role.role() != NodeRole.PRIMARY || !isSameProcess(role, promotion))
+        .map(RoleObservation::millis)
+        .findFirst();
+  }
+
+  /** Returns the first time of the interval with an election, or with a gap in the polls. */
+  Optional<Long> findPossibleElection(long fromMillis, long untilMillis) {
+    return states.listInForce(fromMillis, untilMillis).stream()
+        .filter(State::allowsElection)
+        .map(state -> Math.max(fromMillis, state.millis()))
+        .findFirst();
+  }
+
+  /**
+   * Returns the start of the first election after that of {@code promotion}, which may be seen
+   * late.
+   */
+  Optional<Long> findNextElection(RoleObservation promotion, long untilMillis) {
+    return states.listInForce(promotion.millis() + MAX_POLL_DELAY_MILLIS, untilMillis).stream()
+        .dropWhile(State::allowsElection)
+        .filter(state -> state.facts().electing())
+        .map(State::millis)
+        .findFirst();
   }
 
   /** Returns when the node of {@code promotion} got its role, which a restart may have kept. */

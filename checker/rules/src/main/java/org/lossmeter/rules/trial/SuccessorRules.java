@@ -41,6 +41,14 @@ record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObserv
                 isSuccessor(promotion, getLastPromotion()) && promotion.millis() > earliestMillis);
   }
 
+  /** Omits the successors that precede a restart's {@code promotion}, which is a new primary. */
+  Optional<RoleObservation> findFirstSuccessor(RoleObservation promotion) {
+    return tenures.stream()
+        .map(Tenure::promotion)
+        .filter(later -> later.millis() > promotion.millis() && isSuccessor(later, promotion))
+        .findFirst();
+  }
+
   boolean isLastDeposed() {
     return !tenures.isEmpty() && isDeposed(tenures.get(tenures.size() - 1));
   }
@@ -136,7 +144,7 @@ record SuccessorRules(RoleHistory history, List<Tenure> tenures, List<StepObserv
   }
 
   /** An exit that a restart followed before the promotion was seen ended an earlier process. */
-  private Stream<StepObservation> streamExits(RoleObservation promotion) {
+  Stream<StepObservation> streamExits(RoleObservation promotion) {
     long startMillis = findEarliestStart(promotion);
     return steps.stream()
         .filter(step -> step.status() == StepObservation.Status.APPLIED)

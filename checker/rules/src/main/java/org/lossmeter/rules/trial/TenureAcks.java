@@ -281,11 +281,20 @@ record TenureAcks(RoundRules round, RoleHistory history) {
    */
   Optional<Long> findServiceEnd(String node, long fromMillis, long endMillis) {
     Stream<Long> ackEnds =
-        round.rounds().listAckRuns(node).stream()
-            .filter(run -> run.startMillis() < endMillis && run.endMillis() > fromMillis)
-            .map(run -> Math.min(run.endMillis(), endMillis));
+        streamAckRuns(node, fromMillis, endMillis).map(run -> Math.min(run.endMillis(), endMillis));
     return Stream.concat(history.findWritableEnd(node, fromMillis, endMillis).stream(), ackEnds)
         .reduce(Math::max);
+  }
+
+  /** Returns whether the workers' events allow an ack of {@code node} between the two times. */
+  boolean mayHaveAckRun(String node, long fromMillis, long endMillis) {
+    return lacksWorkerEvents(endMillis)
+        || streamAckRuns(node, fromMillis, endMillis).findAny().isPresent();
+  }
+
+  private Stream<AckRun> streamAckRuns(String node, long fromMillis, long endMillis) {
+    return round.rounds().listAckRuns(node).stream()
+        .filter(run -> run.startMillis() < endMillis && run.endMillis() > fromMillis);
   }
 
   /**

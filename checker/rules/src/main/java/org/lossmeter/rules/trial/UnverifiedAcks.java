@@ -19,7 +19,10 @@ import org.lossmeter.result.WriteClass;
 final class UnverifiedAcks {
   /** A later read of the round can count the acks behind these as lost. */
   private static final Set<ReasonDetail> PROVISIONAL_DEFICIENCIES =
-      Set.of(ReasonDetail.UNDECIDED_RESTART, ReasonDetail.UNORDERED_ACKS);
+      Set.of(
+          ReasonDetail.UNDECIDED_RESTART,
+          ReasonDetail.UNORDERED_ACKS,
+          ReasonDetail.POSSIBLE_REELECTION);
 
   private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {
     long countWrites() {

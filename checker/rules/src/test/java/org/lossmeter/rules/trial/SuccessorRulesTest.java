@@ -299,6 +299,15 @@ class SuccessorRulesTest {
   }
 
   @Test
+  void restartHasNoEarlierSuccessor() {
+    SuccessorRules rules = createRules("aP0 bR0 aX bP0 bX aP0r");
+    List<RoleObservation> promotions = rules.tenures().stream().map(Tenure::promotion).toList();
+
+    assertThat(rules.findFirstSuccessor(promotions.get(0))).contains(promotions.get(1));
+    assertThat(rules.findFirstSuccessor(promotions.get(2))).isEmpty();
+  }
+
+  @Test
   void silentPrimaryIsNotItsOwnSuccessor() {
     assertThat(createRules("aP1 aR2 bP2 bX").listSilentSuccessors(9_000)).isEmpty();
   }
