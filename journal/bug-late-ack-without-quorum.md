@@ -19,5 +19,7 @@ source of evidence was checked against the seed's recording or the code, and no 
 | The connection's process identity | An election does not restart the process |
 | No `candidate_position` event for the node | `EventLog` only logs a failed write, so an absent event proves nothing |
 | No step on the manager's links to the other nodes | That shows no injected fault, but not that the links worked |
+| The ack follows the successor's promotion by less than the detection timeout | The polls date the promotion only to within 1.5 s, which is the seed's whole detection timeout. A switchover or a restart of the successor needs no timeout |
 
 A fix needs new evidence: the node's term in each ack or connection, or the manager's highest term at the round's end.
+The latter also needs its process identity at the round's start and end, because a restarted manager forgets a term that only the silent node has.
