@@ -18,6 +18,22 @@ after 12.5 s, both were still `zero_loss`, where the unchanged code found `loss`
 
 **Cost.** `under_load` starts up to 10 connections earlier.
 
-**Still open.** The safe trial remains `under_load` (`lock-waiters-under-load`). Untried: `client_connection_check_interval`, which should end abandoned lock waiters.
-
 **Test.** `PostgresqlDialectTest.abandonedLockWaitersLeaveTheReserveFreeAndRuleOutZeroLoss` failed without the fix.
+
+## The safe trial stayed under_load
+
+**Fix.** With transfers, retries or `load.sql`, a load session sets `client_connection_check_interval` to 100 ms. An abandoned lock waiter then rolls back and
+exits. The wait for a standby ignores that check, so no commit becomes visible. A session that finds at most 10 free connections waits 500 ms for those exits,
+and still rules out `zero_loss` if a waiting commit ends meanwhile.
+
+Transfers can now reach the throttle with most accounts locked, where its one session would wait for a lock and observe no ack of a demotion. So the throttle
+admits further sessions until one waits in its commit or for its retry's key.
+
+**Rejected.** Cancelling the lock waiters races with their commits, and `lock_timeout` also fails the statements of connected clients.
+
+**Reruns.** On PostgreSQL 18, both safe trials were `zero_loss`, with at most 83 connections and no refusal. With the cancels, retries lost 40 writes and transfers 3.
+
+**Cost.** One round trip per connection with those workloads. With `log_lock_waits`, the server logs each check: 4,500 messages instead of about 100 in those trials.
+A server on Windows lacks the check, and behaves as before.
+
+**Tests.** `abandonedLockWaitersDoNotRuleOutZeroLoss` and `throttleAdmitsClientsUntilOneAwaitsAnAck` in `PostgresqlDialectTest` failed without the fix.

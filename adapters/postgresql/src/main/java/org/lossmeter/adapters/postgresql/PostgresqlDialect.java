@@ -3,6 +3,7 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -11,12 +12,14 @@ import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.WorkloadType;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -35,6 +38,10 @@ final class PostgresqlDialect implements SqlDialect {
   private static final String READ_ONLY_SQL_STATE = "25006";
   private static final String UNIQUE_VIOLATION_SQL_STATE = "23505";
   private static final String TOO_MANY_CONNECTIONS_SQL_STATE = "53300";
+  private static final String INVALID_PARAMETER_SQL_STATE = "22023";
+
+  /** How long abandoned lock waiters may take to exit. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofMillis(500);
 
   /** For the read, the status queries and the failover tool. */
   private static final int RESERVED_CONNECTION_COUNT = 20;
@@ -54,13 +61,22 @@ final class PostgresqlDialect implements SqlDialect {
   /** The part of the reserve that the throttled sessions leave free. */
   private static final int MIN_FREE_CONNECTION_COUNT = 10;
 
-  /** The parameter is {@code load.timeout} in ms. A load session that does not wait will close. */
+  /**
+   * The parameters are {@code load.timeout} in ms and a column that only the probes' INSERT names.
+   * A load session that does not wait will close. If a transaction is blocked before its commit, a
+   * further session is admitted until a connected client awaits an ack: that of its commit, or its
+   * retry's duplicate key.
+   */
   private static final String ADMISSION_QUERY =
       """
-      SELECT pg_try_advisory_lock(hashtextextended(current_setting('application_name'), (extract(epoch FROM now()) * 1000)::bigint / %d)) AS locked,
+      SELECT pg_try_advisory_lock(hashtextextended(current_setting('application_name'), (extract(epoch FROM now()) * 1000)::bigint / %1$d))
+        OR (count(*) FILTER (WHERE waiting AND NOT awaits_ack) > 0
+          AND count(*) FILTER (WHERE waiting AND awaits_ack AND now() - xact_start < interval '%1$d ms') = 0) AS admitted,
         current_setting('max_connections')::int - count(*) AS free_count
-      FROM pg_stat_activity WHERE backend_type = 'client backend'
-        AND (wait_event = 'SyncRep' OR wait_event_type = 'Lock' OR application_name <> current_setting('application_name'))
+      FROM (SELECT xact_start, application_name = current_setting('application_name') AS waiting,
+          wait_event = 'SyncRep' OR strpos(query, '%2$s') > 0 AS awaits_ack
+        FROM pg_stat_activity WHERE backend_type = 'client backend'
+          AND (wait_event = 'SyncRep' OR wait_event_type = 'Lock' OR application_name <> current_setting('application_name'))) AS sessions
       """;
 
   /** With {@code load.retries}, a write's identity is its idempotency key. */
@@ -96,9 +112,28 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException {
+    LoadSettings load = settings.load();
+    if (load.retries() > 0 || load.workload() == WorkloadType.TRANSFER || load.sql() != null) {
+      enableConnectionCheck(session);
+    }
     // At a weaker level, a commit can be acknowledged while the abandoned ones still wait.
     return !isWeakerLevel(queryCommitLevel(session), settings.replication())
-        && checkFreeConnections(session, settings.load());
+        && checkFreeConnections(session, load);
+  }
+
+  /**
+   * Makes a backend that waits for a lock roll back and exit after its client has closed. The wait
+   * for a standby ignores this check, so no commit becomes visible.
+   */
+  private static void enableConnectionCheck(SqlSession session) throws SQLException {
+    try {
+      session.executeStatement("SET client_connection_check_interval = '100ms'");
+    } catch (SQLException e) {
+      // A server on Windows accepts only 0.
+      if (!INVALID_PARAMETER_SQL_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
+    }
   }
 
   /**
@@ -111,7 +146,8 @@ final class PostgresqlDialect implements SqlDialect {
   private static boolean checkFreeConnections(SqlSession session, LoadSettings load)
       throws SQLException, IOException {
     int connectionCount = load.clients() / load.clientsPerConnection();
-    SqlRow sessions = session.queryRow(EXHAUSTION_QUERY.formatted(load.timeout().toMillis() / 2));
+    String exhaustionQuery = EXHAUSTION_QUERY.formatted(load.timeout().toMillis() / 2);
+    SqlRow sessions = session.queryRow(exhaustionQuery);
     if (sessions.getLong("free_count") >= connectionCount + RESERVED_CONNECTION_COUNT) {
       return false;
     }
@@ -119,24 +155,43 @@ final class PostgresqlDialect implements SqlDialect {
         "abandoned commits that wait for a standby have nearly used up max_connections";
     if (sessions.getLong("waiting_count") <= connectionCount) {
       boolean stalled = sessions.getLong("stalled_count") > 0;
-      // Abandoned lock waiters keep their backends too. Throttling them would hide a demotion's
-      // acks.
+      // Throttling lock waiters would hide a demotion's acks.
       if (stalled
           && sessions.getLong("lock_waiter_count") > 0
-          && sessions.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT) {
+          && sessions.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT
+          && !awaitLockWaiterExit(session, exhaustionQuery, sessions)) {
         throw new ConnectionLimitException(message);
       }
       // The first timeouts precede the throttle.
       return stalled;
     }
-    SqlRow admission = session.queryRow(ADMISSION_QUERY.formatted(load.timeout().toMillis()));
-    if (!admission.getText("locked").equals("t")) {
+    SqlRow admission =
+        session.queryRow(
+            ADMISSION_QUERY.formatted(load.timeout().toMillis(), ProbeTable.KEY_COLUMN));
+    if (!admission.getText("admitted").equals("t")) {
       throw new ConnectionThrottleException(message);
     }
-    if (admission.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT) {
+    if (admission.getLong("free_count") <= MIN_FREE_CONNECTION_COUNT
+        && !awaitLockWaiterExit(session, exhaustionQuery, sessions)) {
       throw new ConnectionLimitException(message);
     }
     return true;
+  }
+
+  /**
+   * Returns whether more than {@link #MIN_FREE_CONNECTION_COUNT} connections became free while all
+   * commits of {@code initialSessions} still waited. This client cannot observe how a wait ends.
+   */
+  private static boolean awaitLockWaiterExit(
+      SqlSession session, String exhaustionQuery, SqlRow initialSessions) throws SQLException {
+    return initialSessions.getLong("lock_waiter_count") > 0
+        && Polling.waitUntil(
+            EXIT_TIMEOUT,
+            () -> {
+              SqlRow sessions = session.queryRow(exhaustionQuery);
+              return sessions.getLong("free_count") > MIN_FREE_CONNECTION_COUNT
+                  && sessions.getLong("stalled_count") >= initialSessions.getLong("stalled_count");
+            });
   }
 
   /** A pooler or a default of the role must not weaken the server's {@code synchronous_commit}. */

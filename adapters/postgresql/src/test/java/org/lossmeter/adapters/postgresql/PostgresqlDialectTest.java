@@ -1,7 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -25,15 +24,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ConnectionLimitException;
+import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.ReplicationMode;
 
 @Tag("extended")
@@ -210,15 +211,103 @@ class PostgresqlDialectTest {
   void abandonedLockWaitersDoNotRuleOutZeroLoss() throws Exception {
     abandonCommitWithLockedKey();
 
-    KnownIssue.expectFailure(
-        "lock-waiters-under-load",
-        () -> assertThatCode(this::abandonLockWaiters).doesNotThrowAnyException());
+    load.abandonWrite();
+
+    for (int count = 1; count <= 100; count++) {
+      load.sendWrite(NODE_1, "contended");
+      awaitNewestLockWaiter();
+      load.abandonWrite();
+    }
+    RecordingListener retry = load.sendWrite(NODE_1, "contended");
+    awaitNewestLockWaiter();
+
+    awaitSessionCount("wait_event_type = 'Lock'", 1);
+    // The abandoned commit still waits, so only a demotion acknowledges the retry.
+    assertThat(retry.getCalls()).isEmpty();
+    assertThat(
+            primary.queryText(
+                "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+        .isEqualTo("t");
+    assertThat(awaitReply(retry)).isEqualTo("ACKNOWLEDGED");
+  }
+
+  /** A demotion does not acknowledge a transaction that is blocked before its commit. */
+  @Test
+  void throttleAdmitsClientsUntilOneAwaitsAnAck() throws Exception {
+    DatabaseLogin login =
+        new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
+    AdapterContext attached =
+        cluster.createAttachedContext(
+            login,
+            "database.endpoint=" + NODE_1,
+            "load.clients=1",
+            "load.workers=1",
+            "load.timeout=10m",
+            "load.workload=transfer",
+            "load.accounts=2");
+    primary.executeStatement(PostgresqlDialect.formatCreateTable(attached.plan()));
+    // The sessions see 20 free connections, a constant time, and two expired commits that wait.
+    primary.executeStatement(
+        """
+        CREATE FUNCTION public.current_setting(text) RETURNS text RETURN
+          CASE $1 WHEN 'max_connections' THEN (SELECT (count(*) + 20)::text FROM pg_stat_activity WHERE backend_type = 'client backend')
+          ELSE pg_catalog.current_setting($1) END;
+        CREATE FUNCTION public.now() RETURNS timestamptz RETURN 'epoch'::timestamptz;
+        CREATE VIEW public.pg_stat_activity AS
+          SELECT backend_type, application_name, wait_event_type, wait_event, query, query_start, xact_start, backend_start
+          FROM pg_catalog.pg_stat_activity
+          UNION ALL SELECT 'client backend', '%s', 'IPC', 'SyncRep', 'COMMIT', start, start, start
+          FROM generate_series('1969-01-01'::timestamptz, '1969-01-02', '1 day') AS start;
+        ALTER ROLE lossmeter SET search_path = public, pg_catalog
+        """
+            .formatted(PostgresqlConnector.formatLoadName(attached.plan())));
+    SqlWorkload.of(attached, new PostgresqlDialect())
+        .prepareDatabase(PostgresqlConnector.forAdministration(attached), NODE_1);
+    load.close();
+    load = new LoadSession(attached);
+    load.endSetup();
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    String value = "sixteen byte key";
+
+    try (Connection lockHolder =
+        PostgresqlConnector.forAdministration(attached).openConnection(NODE_1, TIMEOUT)) {
+      new SqlSession(lockHolder)
+          .executeStatement(
+              "START TRANSACTION; LOCK "
+                  + AccountTable.forAttempt(attached.plan().attemptId()).name()
+                  + " IN EXCLUSIVE MODE");
+      for (int count = 1; count <= 3; count++) {
+        load.sendWrite(NODE_1, value);
+        assertThat(load.requiresSequentialReconnect()).isTrue();
+        awaitSessionCount("wait_event_type = 'Lock'", count);
+      }
+    }
+    awaitSessionCount("wait_event = 'SyncRep'", 1);
+
+    assertThatThrownBy(() -> load.sendWrite(NODE_1, value))
+        .hasCauseInstanceOf(ConnectionThrottleException.class);
+  }
+
+  private void awaitNewestLockWaiter() {
+    awaitSessionCount(
+        "wait_event_type = 'Lock' AND backend_start = (SELECT max(backend_start) FROM pg_stat_activity WHERE application_name LIKE 'lossmeter-load-%')",
+        1);
+  }
+
+  private void awaitSessionCount(String condition, int expectedCount) {
+    String sql = "SELECT count(*) FROM pg_stat_activity WHERE " + condition;
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> primary.queryText(sql), Integer.toString(expectedCount)::equals);
   }
 
   private void abandonCommitWithLockedKey() throws Exception {
     DatabaseLogin login =
         new DatabaseLogin(PostgresqlConnector.USER, cluster.getContext().plan().token());
-    AdapterContext attached = cluster.createAttachedContext(login, "load.retries=1");
+    AdapterContext attached =
+        cluster.createAttachedContext(login, "database.endpoint=" + NODE_1, "load.retries=1");
     primary.executeStatement(PostgresqlDialect.formatCreateTable(attached.plan()));
     load.close();
     load = new LoadSession(attached);
@@ -231,13 +320,9 @@ class PostgresqlDialectTest {
 
   /** Sends the locked key on as many successive connections as {@code max_connections} allows. */
   private void abandonLockWaiters() throws Exception {
-    String waitingQuery = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
     for (int count = 1; count <= 100; count++) {
       load.sendWrite(NODE_1, "contended");
-      await()
-          .atMost(TIMEOUT)
-          .pollInterval(Duration.ofMillis(1))
-          .until(() -> primary.queryText(waitingQuery), Integer.toString(count)::equals);
+      awaitSessionCount("wait_event_type = 'Lock'", count);
     }
   }
 

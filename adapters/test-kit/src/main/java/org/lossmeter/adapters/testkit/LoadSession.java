@@ -50,6 +50,11 @@ public final class LoadSession implements AutoCloseable {
     return group.submit(Objects.requireNonNull(connection, "no write was sent")::cancel).get();
   }
 
+  /** Closes the latest connection, as its client does at {@code load.timeout}. */
+  public void abandonWrite() throws Exception {
+    group.submit(Objects.requireNonNull(connection, "no write was sent")::close).get();
+  }
+
   @Override
   public void close() {
     client.close();
