@@ -3,11 +3,14 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -16,12 +19,19 @@ import org.mariadb.jdbc.util.constants.ServerStatus;
 /**
  * The write path of MySQL and MariaDB. An OK packet is an ack, whether or not it was replicated.
  */
-record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
+record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> cancelQueuesByServer)
+    implements SqlDialect {
   /** Raised by {@code read_only}, at the latest before the commit is logged. */
   private static final int ER_DUP_ENTRY = 1062;
 
   /** A load session keeps max_join_size, and MariaDB's status tables have no index. */
   static final String BIG_SELECT_PREFIX = "/*M! SET STATEMENT sql_big_selects = 1 FOR */ ";
+
+  private static final String SERVER_IDENTITY = "CONCAT_WS(' ', @@server_id, @@hostname, @@port)";
+
+  MysqlDialect(Flavor flavor, AttemptPlan plan) {
+    this(flavor, plan, new ConcurrentHashMap<>());
+  }
 
   @Override
   public String getBinaryLiteralPrefix() {
@@ -91,18 +101,15 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
   public Canceller createCanceller(SqlSession session, ConnectionSource sameNode)
       throws SQLException {
     String lockName = "lossmeter." + UUID.randomUUID();
-    if (!session.queryText("SELECT GET_LOCK(?, 0)", lockName).equals("1")) {
+    SqlRow row =
+        session.queryRow(
+            "SELECT GET_LOCK(?, 0) AS locked, " + SERVER_IDENTITY + " AS server", lockName);
+    if (!row.getText("locked").equals("1")) {
       throw new SQLException("cannot take the lock " + lockName);
     }
-    return () -> {
-      try (Connection connection = sameNode.openConnection()) {
-        SqlSession cancelSession = new SqlSession(connection);
-        String sessionId = cancelSession.queryText("SELECT IS_USED_LOCK(?)", lockName);
-        if (!sessionId.isEmpty()) {
-          cancelSession.executeStatement("KILL QUERY ?", Long.parseLong(sessionId));
-        }
-      }
-    };
+    CancelQueue queue =
+        cancelQueuesByServer.computeIfAbsent(row.getText("server"), unused -> new CancelQueue());
+    return () -> queue.cancelStatement(session.connection(), lockName, sameNode);
   }
 
   @Override
@@ -150,6 +157,6 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan) implements SqlDialect {
 
   @Override
   public String queryServerIdentity(SqlSession session) throws SQLException {
-    return session.queryText("SELECT CONCAT_WS(' ', @@server_id, @@hostname, @@port)");
+    return session.queryText("SELECT " + SERVER_IDENTITY);
   }
 }

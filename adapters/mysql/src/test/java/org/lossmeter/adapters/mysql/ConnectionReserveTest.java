@@ -13,11 +13,15 @@ import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -30,7 +34,6 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.common.KnownIssue;
 
 @Tag("extended")
 class ConnectionReserveTest {
@@ -107,9 +110,74 @@ class ConnectionReserveTest {
 
       boolean exceeded = reserveExceeded.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
 
-      KnownIssue.expectFailure("cancels-fill-connections", () -> assertThat(exceeded).isFalse());
+      assertThat(exceeded).isFalse();
     } finally {
       testEnded.complete(null);
+      clients.shutdown();
+    }
+  }
+
+  /** The first cancel's connection hangs in its handshake, and a later one closes after it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void failedConnectionDropsNoOtherCancel(String type, @TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, type);
+    MysqlConnector connector = MysqlConnector.forAdmin(cluster.getContext());
+    MysqlDialect dialect = new MysqlDialect(new MariadbFlavor(), cluster.getContext().plan());
+    CountDownLatch handshakeStarted = new CountDownLatch(1);
+    CompletableFuture<Void> testEnded = new CompletableFuture<>();
+    AtomicBoolean connectionFailed = new AtomicBoolean();
+    List<Connection> connections = new ArrayList<>();
+    ExecutorService clients = Executors.newCachedThreadPool();
+    try (Connection monitor = connector.openConnection(NODE_1, TIMEOUT)) {
+      SqlSession primary = new SqlSession(monitor);
+      SqlDialect.Canceller hungCanceller =
+          dialect.createCanceller(
+              primary,
+              () -> {
+                handshakeStarted.countDown();
+                testEnded.join();
+                throw new SQLException("refused");
+              });
+      List<SqlDialect.Canceller> cancellers = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        SqlSession session =
+            new SqlSession(connector.openConnection(NODE_1, TIMEOUT.multipliedBy(10)));
+        connections.add(session.connection());
+        cancellers.add(
+            dialect.createCanceller(
+                session,
+                () -> {
+                  Connection connection = connector.openConnection(NODE_1, TIMEOUT);
+                  if (!connectionFailed.getAndSet(true)) {
+                    connection.close();
+                  }
+                  return connection;
+                }));
+        clients.execute(() -> catchThrowable(() -> session.queryText("SELECT SLEEP(3600)")));
+      }
+      String runningQuery =
+          "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'";
+      runWithRetries(() -> assertThat(primary.queryText(runningQuery)).isEqualTo("20"));
+      clients.execute(() -> catchThrowable(hungCanceller::cancelStatement));
+      handshakeStarted.await();
+
+      List<Future<Throwable>> cancels = new ArrayList<>();
+      for (SqlDialect.Canceller canceller : cancellers) {
+        cancels.add(clients.submit(() -> catchThrowable(canceller::cancelStatement)));
+      }
+
+      int failureCount = 0;
+      for (Future<Throwable> cancel : cancels) {
+        failureCount += cancel.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS) == null ? 0 : 1;
+      }
+      assertThat(failureCount).isOne();
+      runWithRetries(() -> assertThat(primary.queryText(runningQuery)).isEqualTo("1"));
+    } finally {
+      testEnded.complete(null);
+      for (Connection connection : connections) {
+        connection.abort(clients);
+      }
       clients.shutdown();
     }
   }
