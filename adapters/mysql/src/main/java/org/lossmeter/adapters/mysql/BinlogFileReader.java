@@ -1,31 +1,17 @@
 package org.lossmeter.adapters.mysql;
 
-import com.github.shyiko.mysql.binlog.BinaryLogClient;
-import com.github.shyiko.mysql.binlog.event.Event;
-import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
-import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
-import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
-import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
-import java.io.EOFException;
 import java.io.IOException;
-import java.net.Socket;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import java.util.regex.Pattern;
-import org.agrona.CloseHelper;
-import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
-import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.sql.ProbeTable;
-import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
 import org.lossmeter.recording.RowSink;
 import org.lossmeter.settings.AttemptPlan;
@@ -35,22 +21,14 @@ import org.lossmeter.settings.AttemptPlan;
  * events cover the file without a gap. Not thread-safe.
  */
 final class BinlogFileReader {
-  /** A strong reference keeps the level, which suppresses a message per connection. */
-  private static final Logger LIBRARY_LOGGER = Logger.getLogger(LogClient.class.getName());
-
   private static final int READ_TIMEOUT_MILLIS = 60_000;
   static final int FIRST_EVENT_OFFSET = 4;
   private static final Pattern TORN_FILE_ERROR =
       Pattern.compile("bogus data in log event|binlog truncated in the middle of event");
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(1);
 
-  static {
-    LIBRARY_LOGGER.setLevel(Level.WARNING);
-  }
-
   private final AttemptPlan plan;
-  private final @Nullable ClientTls tls;
-  private final DatabaseLogin login;
+  private final MysqlConnector connector;
   private final String fileName;
   private final long fileBytes;
   private final BinlogDecoder decoder;
@@ -59,12 +37,9 @@ final class BinlogFileReader {
 
   BinlogFileReader(AdapterContext context, String fileName, long startOffset, long fileBytes) {
     this.plan = context.plan();
-    this.tls = ClientTls.of(context);
+    this.connector = MysqlConnector.forReads(context);
     this.fileName = fileName;
     this.fileBytes = fileBytes;
-    login =
-        context.resolveLogin(
-            new DatabaseLogin(NodeSchema.ADMIN_USER, NodeSchema.derivePassword(plan)));
     decoder = new BinlogDecoder(ProbeTable.forAttempt(plan.attemptId()), startOffset);
   }
 
@@ -132,30 +107,19 @@ final class BinlogFileReader {
 
   /** Returns false if the server refused the connection at a limit. */
   private boolean tryStreamEvents(String node, Predicate<byte[]> consumer) throws IOException {
-    try (Socket socket = new Socket()) {
-      socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-      LogClient client = createClient(plan.getProcess(node).address());
-      client.setSocketFactory(() -> socket);
-      if (tls != null) {
-        ClientTls requiredTls = tls;
-        client.setSSLMode(SSLMode.REQUIRED);
-        client.setSslSocketFactory(plain -> Uncheck.get(() -> requiredTls.wrapSocket(node, plain)));
-      }
-      client.registerLifecycleListener(
-          new BinaryLogClient.AbstractLifecycleListener() {
-            @Override
-            public void onConnect(BinaryLogClient connected) {
-              readStream(client.getStream(), consumer);
-              CloseHelper.quietClose(socket);
-            }
-          });
-      client.connect();
+    try (BinlogConnection connection = new BinlogConnection()) {
+      readStream(
+          connection.requestStream(
+              () -> connector.openUnlimitedConnection(node, Duration.ofMillis(READ_TIMEOUT_MILLIS)),
+              fileName,
+              decoder.getNextOffset()),
+          consumer);
       return true;
-    } catch (ServerException e) {
+    } catch (SQLException e) {
       if (MysqlErrors.isConnectionLimit(e.getErrorCode())) {
         return false;
       }
-      throw e;
+      throw new IOException("cannot request the binary log of " + node + ": " + e.getMessage(), e);
     }
   }
 
@@ -166,18 +130,6 @@ final class BinlogFileReader {
     } catch (IOException e) {
       failure = Objects.requireNonNullElse(failure, e);
     }
-  }
-
-  private LogClient createClient(Endpoint address) {
-    LogClient client = new LogClient(address, login);
-    client.setEventDeserializer(new EndOfStreamDeserializer());
-    client.setBlocking(false);
-    client.setKeepAlive(false);
-    client.setConnectTimeout(READ_TIMEOUT_MILLIS);
-    client.setUseSendAnnotateRowsEvent(true);
-    client.setBinlogFilename(fileName);
-    client.setBinlogPosition(decoder.getNextOffset());
-    return client;
   }
 
   private boolean isComplete() {
@@ -192,37 +144,6 @@ final class BinlogFileReader {
     } catch (IOException | RuntimeException e) {
       decodingFailure = new IOException("cannot decode " + fileName + ": " + e, e);
       return false;
-    }
-  }
-
-  /**
-   * The library queries variables, which the server's session defaults could prevent. It also
-   * accepts checksums only if the newest file has them.
-   */
-  private static final class LogClient extends BinaryLogClient {
-    LogClient(Endpoint address, DatabaseLogin login) {
-      super(address.host(), address.port(), login.user(), login.password());
-    }
-
-    BinlogStream getStream() {
-      return new BinlogStream(channel.getInputStream());
-    }
-
-    @Override
-    protected void setupConnection() throws IOException {
-      channel.write(
-          new QueryCommand(
-              "SET SESSION sql_big_selects = 1, sql_select_limit = 1000, @master_binlog_checksum = @@GLOBAL.binlog_checksum"));
-      checkError(channel.read());
-      super.setupConnection();
-    }
-  }
-
-  /** Ends the library's own read, which follows that of {@link BinlogStream}. */
-  private static final class EndOfStreamDeserializer extends EventDeserializer {
-    @Override
-    public Event nextEvent(ByteArrayInputStream input) throws IOException {
-      throw new EOFException();
     }
   }
 }

@@ -121,6 +121,11 @@ final class MysqlConnector implements SqlConnector {
     return connectOnce(node, timeout);
   }
 
+  /** Makes one attempt, on a socket of the calling thread's provider. */
+  Connection openUnlimitedConnection(String node, Duration timeout) throws SQLException {
+    return connectDriver(node, endpoints.apply(node), timeout);
+  }
+
   private boolean tryConnect(String node, Duration timeout, AtomicReference<Connection> result)
       throws SQLException {
     try {
@@ -136,7 +141,7 @@ final class MysqlConnector implements SqlConnector {
 
   private Connection connectOnce(String node, Duration timeout) throws SQLException {
     if (!limitsHandshakes) {
-      return connectDriver(node, endpoints.apply(node), timeout);
+      return openUnlimitedConnection(node, timeout);
     }
     Endpoint address = plan.getProcess(node).address();
     HandshakeLimiter limiter = LIMITERS.computeIfAbsent(address, unused -> new HandshakeLimiter());
@@ -150,7 +155,7 @@ final class MysqlConnector implements SqlConnector {
                 && plan.settings().fault().steps().stream().noneMatch(FaultStep::affectsLinks)
             ? new AbortiveSocket(timeout)
                 .openConnection(() -> connectDriver(node, address, timeout))
-            : connectDriver(node, endpoints.apply(node), timeout);
+            : openUnlimitedConnection(node, timeout);
     limiter.resetCount();
     return connection;
   }

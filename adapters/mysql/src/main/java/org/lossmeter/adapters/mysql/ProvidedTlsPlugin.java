@@ -2,6 +2,7 @@ package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.lossmeter.adapters.sql.ProvidedTlsFactory;
@@ -11,6 +12,10 @@ import org.mariadb.jdbc.plugin.tls.main.DefaultTlsSocketPlugin;
 public final class ProvidedTlsPlugin extends DefaultTlsSocketPlugin {
   static final String TYPE = "LOSSMETER";
 
+  /** Receives the TLS sockets that the calling thread creates. */
+  static final ThreadLocal<Consumer<Socket>> SOCKET_LISTENER =
+      ThreadLocal.withInitial(() -> socket -> {});
+
   @Override
   public String type() {
     return TYPE;
@@ -18,6 +23,8 @@ public final class ProvidedTlsPlugin extends DefaultTlsSocketPlugin {
 
   @Override
   public SSLSocket createSocket(Socket socket, SSLSocketFactory driverFactory) throws IOException {
-    return ProvidedTlsFactory.wrapSocket(socket);
+    SSLSocket tlsSocket = ProvidedTlsFactory.wrapSocket(socket);
+    SOCKET_LISTENER.get().accept(tlsSocket);
+    return tlsSocket;
   }
 }

@@ -153,15 +153,17 @@ class MysqlConnectorTest {
                 + "\1\0\0\0"
                 + "12345678\0"
                 + "\0\202"
-                + "\0".repeat(16)
-                + "123456789012\0");
+                + "\0\0\0\10\0\25"
+                + "\0".repeat(10)
+                + "123456789012\0mysql_native_password\0");
         assertThat(channel.read()).isNotEmpty();
         writePacket(channel, "\376client_ed25519\0" + "n".repeat(32));
 
-        byte[] reply = socket.getInputStream().readNBytes(1);
+        byte[] signature = channel.read();
 
-        KnownIssue.expectFailure("eddsa-account-refused", () -> assertThat(reply).isNotEmpty());
-        assertThatThrownBy(read::get).hasMessageContaining("client_ed25519");
+        assertThat(signature).hasSize(64);
+        writePacket(channel, "\377\025\004#28000Access denied");
+        assertThatThrownBy(read::get).hasMessageContaining("Access denied");
       }
     }
   }
