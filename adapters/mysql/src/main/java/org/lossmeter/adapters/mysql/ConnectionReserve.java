@@ -41,7 +41,7 @@ final class ConnectionReserve {
    * Throws if the unregistered {@code session} must close. It never does while the server can
    * acknowledge a commit without a replica.
    *
-   * @return whether {@code session} is the only one admitted per {@code load.timeout}
+   * @return whether the clients must reconnect one at a time
    * @throws ConnectionLimitException if no further commit can be sent, which rules out zero_loss
    */
   static boolean admitSession(SqlSession session, ProbeTable table, LoadSettings load)
@@ -52,7 +52,10 @@ final class ConnectionReserve {
     int connectionCount = load.clients() / load.clientsPerConnection();
     SqlRow sessions = session.queryRow(SESSION_QUERY, table.name());
     if (sessions.getLong("load_count") < connectionCount) {
-      return false;
+      // After MariaDB's cancels, fewer sessions remain than the throttle needs, and all clients
+      // reconnect.
+      return sessions.getLong("blocked_count") > 0
+          && countSpareConnections(session, sessions, connectionCount) < connectionCount;
     }
     long spareCount = countSpareConnections(session, sessions, connectionCount);
     if (spareCount >= connectionCount + THROTTLED_CONNECTION_COUNT) {

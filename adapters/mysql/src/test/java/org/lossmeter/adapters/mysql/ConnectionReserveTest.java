@@ -182,6 +182,30 @@ class ConnectionReserveTest {
     }
   }
 
+  /** Fewer commits wait than there are clients, so the throttle admits every session. */
+  @Test
+  void reconnectIsSequentialWithoutRoomForAllClients(@TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, "mariadb", "load.clients=20");
+    cluster.getAdmin().fence(NODE_2, 2);
+    cluster.getAdmin().fence(NODE_3, 2);
+    try (Connection connection =
+            MysqlConnector.forAdmin(cluster.getContext()).openConnection(NODE_1, TIMEOUT);
+        LoadSession load = new LoadSession(cluster.getContext())) {
+      SqlSession primary = new SqlSession(connection);
+      load.sendWrite(NODE_1, "abandoned");
+      String stalledQuery =
+          "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'INSERT%' AND time > 1";
+      runWithRetries(() -> assertThat(primary.queryText(stalledQuery)).isEqualTo("1"));
+      load.sendWrite(NODE_1, "simultaneous");
+      assertThat(load.requiresSequentialReconnect()).isFalse();
+
+      primary.executeStatement("SET GLOBAL max_connections = 35");
+      load.sendWrite(NODE_1, "sequential");
+
+      assertThat(load.requiresSequentialReconnect()).isTrue();
+    }
+  }
+
   @Test
   void waitingCommitsLeaveFreeConnectionsAndHideNoAck(@TempDir Path directory) throws Exception {
     cluster.startCluster(directory, "mysql", "load.clients=4");
