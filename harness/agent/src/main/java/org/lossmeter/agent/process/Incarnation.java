@@ -73,7 +73,7 @@ public final class Incarnation {
             .filter(target -> signal == Signal.TERM && target.shutsDownOnInterrupt && target.ready)
             .toList();
     OsProcesses.sendInterrupt(
-        interrupted.stream().map(target -> target.process.toHandle()).toList());
+        interrupted.stream().map(target -> target.tree.findForkingServer()).toList());
     List<Incarnation> signalled =
         targets.stream().filter(target -> !interrupted.contains(target)).toList();
     List<ProcessHandle> handles = listRecipients(signal, signalled);

@@ -3,6 +3,8 @@ package org.lossmeter.agent.process;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -125,6 +127,19 @@ final class ProcessTree {
         .findFirst()
         .map(List::of)
         .orElse(handles);
+  }
+
+  /**
+   * Returns the member with the most children, and the first of several. That is the root, unless
+   * it is a wrapper script that runs the server without exec.
+   */
+  ProcessHandle findForkingServer() {
+    List<ProcessHandle> handles = listHandles();
+    List<ProcessHandle> parents =
+        handles.stream().flatMap(handle -> handle.parent().stream()).toList();
+    return handles.stream()
+        .max(Comparator.comparingInt(handle -> Collections.frequency(parents, handle)))
+        .orElse(root.toHandle());
   }
 
   void killTree() {
