@@ -1,9 +1,11 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -12,6 +14,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.recording.observation.LinearLog;
@@ -42,6 +45,29 @@ class PostgresqlObserver implements ClusterObserver {
       SELECT pg_has_role('pg_read_all_stats', 'usage')::int AS visible, count(*) AS streaming,
         count(*) FILTER (WHERE sync_state IN ('sync', 'quorum')) AS synchronous
       FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL
+      """;
+
+  /** The second column tells whether the WAL writer is slower than by default. */
+  private static final String HEARTBEAT_QUERY =
+      "SELECT txid_current(), (current_setting('wal_writer_delay')::interval > '200 ms')::int AS delayed";
+
+  /**
+   * Only a commit that follows another WAL record is flushed. No other database sees the message.
+   */
+  private static final String FLUSH_QUERY =
+      "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'lossmeter', '')";
+
+  private static final String MISSING_PRIVILEGE_SQL_STATE = "42501";
+
+  /** Applications in other databases or with other roles may commit less durably than the load. */
+  private static final String COMMIT_LEVEL_QUERY =
+      """
+      SELECT concat('synchronous_commit', ' of role ' || rolname, ' in database ' || datname,
+          CASE WHEN setrole = 0 AND setdatabase = 0 THEN ' of all roles' END) AS name,
+        split_part(assignment, '=', 2) AS setting
+      FROM pg_db_role_setting CROSS JOIN unnest(setconfig) AS assignment
+        LEFT JOIN pg_roles ON pg_roles.oid = setrole LEFT JOIN pg_database ON pg_database.oid = setdatabase
+      WHERE starts_with(assignment, 'synchronous_commit=')
       """;
 
   final AttemptPlan plan;
@@ -119,7 +145,25 @@ class PostgresqlObserver implements ClusterObserver {
   /** A transaction with an ID and no change writes a commit record, and awaits no standby. */
   @Override
   public void sendHeartbeat(String primary) throws IOException {
-    pool.runUpdate(primary, STATUS_TIMEOUT, session -> session.queryText("SELECT txid_current()"));
+    pool.runUpdate(
+        primary,
+        STATUS_TIMEOUT,
+        session -> {
+          if (session.queryRow(HEARTBEAT_QUERY).getLong("delayed") == 1) {
+            flushWal(session);
+          }
+        });
+  }
+
+  /** Without the default privilege on the function, it leaves the flush to the WAL writer. */
+  private static void flushWal(SqlSession session) throws SQLException {
+    try {
+      session.executeStatement(FLUSH_QUERY);
+    } catch (SQLException e) {
+      if (!MISSING_PRIVILEGE_SQL_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
+    }
   }
 
   @Override
@@ -172,12 +216,15 @@ class PostgresqlObserver implements ClusterObserver {
     return pool.runQuery(
         node,
         STATUS_TIMEOUT,
-        session ->
-            new ServerObservation(
-                node,
-                session.queryText("SHOW server_version"),
-                ServerConfiguration.queryConfiguration(session)
-                    .listSettings(plan.settings().replication().mode())));
+        session -> {
+          SortedMap<String, String> settings =
+              ServerConfiguration.queryConfiguration(session)
+                  .listSettings(plan.settings().replication().mode());
+          for (SqlRow row : session.queryRows(COMMIT_LEVEL_QUERY)) {
+            settings.put(row.getText("name"), row.getText("setting"));
+          }
+          return new ServerObservation(node, session.queryText("SHOW server_version"), settings);
+        });
   }
 
   /** A commit that waits for a standby is invisible until its session ends. */

@@ -96,6 +96,21 @@ class PostgresqlDialectTest {
     cluster.assertAttachRefused("synchronous_commit='local'", login, "replication.mode=semi-sync");
   }
 
+  @Test
+  void commitLevelsOfOtherDatabasesAndRolesAreObserved() throws Exception {
+    primary.executeStatement(
+        """
+        ALTER ROLE lossmeter IN DATABASE template1 SET synchronous_commit = off;
+        ALTER DATABASE lossmeter SET synchronous_commit = local;
+        ALTER ROLE lossmeter SET work_mem = '1MB'; ALTER ROLE lossmeter SET synchronous_commit = remote_apply
+        """);
+
+    assertThat(cluster.getAdmin().describeServer(NODE_1).settings())
+        .containsEntry("synchronous_commit of role lossmeter in database template1", "off")
+        .containsEntry("synchronous_commit in database lossmeter", "local")
+        .containsEntry("synchronous_commit of role lossmeter", "remote_apply");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"off", "local", "remote_write"})
   void loadConnectionRefusesAWeakerCommitLevel(String level) throws Exception {

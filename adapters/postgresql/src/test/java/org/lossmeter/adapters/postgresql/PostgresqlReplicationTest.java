@@ -121,6 +121,21 @@ class PostgresqlReplicationTest {
   }
 
   @Test
+  void heartbeatIsFlushedDespiteALongWalWriterDelay() throws IOException {
+    startCluster("database.settings.wal_writer_delay=10s");
+    cluster.killNode(NODE_2);
+    cluster.killNode(NODE_3);
+
+    try (PostgresqlObserver observer = new PostgresqlObserver(cluster.getContext())) {
+      for (int count = 1; count <= 10; count++) {
+        Position previous = observer.getStatus(NODE_1).received();
+        observer.sendHeartbeat(NODE_1);
+        assertThat(observer.getStatus(NODE_1).received()).isGreaterThan(previous);
+      }
+    }
+  }
+
+  @Test
   void findsAnUnconfirmedCommit() throws IOException {
     startCluster();
     UnconfirmedCommitCheck.checkUnconfirmedCommit(cluster);
