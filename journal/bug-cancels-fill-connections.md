@@ -14,6 +14,7 @@ them. After 250 ms, a silent handshake no longer delays the others. A worker has
 reconnected at once. With a stalled commit and no room for all clients, they now reconnect one at a time, as on PostgreSQL.
 
 **Reruns.** MariaDB 10.11 refused 3 to 25 logins in 6 of 7 trials before the fix, and none in 6 after it. The most connections on MySQL fell from 144 to 135.
+MariaDB lost nothing in some trials, both before and after the fix, although every cancel arrived.
 
 **Cost.** A cancel can wait 250 ms for another one's handshake.
 
