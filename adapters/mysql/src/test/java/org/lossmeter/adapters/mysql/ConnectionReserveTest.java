@@ -102,15 +102,20 @@ class ConnectionReserveTest {
     ExecutorService clients = Executors.newCachedThreadPool();
     try (Connection connection =
         MysqlConnector.forAdmin(cluster.getContext()).openConnection(NODE_1, TIMEOUT)) {
+      List<Future<Throwable>> cancels = new ArrayList<>();
       for (int index = 0; index <= reserveCount; index++) {
         SqlDialect.Canceller canceller =
             dialect.createCanceller(new SqlSession(connection), source);
-        clients.execute(() -> assertThatThrownBy(canceller::cancelStatement).hasMessage("refused"));
+        cancels.add(clients.submit(() -> catchThrowable(canceller::cancelStatement)));
       }
 
       boolean exceeded = reserveExceeded.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
 
       assertThat(exceeded).isFalse();
+      testEnded.complete(null);
+      for (Future<Throwable> cancel : cancels) {
+        assertThat(cancel.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).hasMessage("refused");
+      }
     } finally {
       testEnded.complete(null);
       clients.shutdown();
