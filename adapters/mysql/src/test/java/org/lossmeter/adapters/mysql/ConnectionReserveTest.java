@@ -159,12 +159,12 @@ class ConnectionReserveTest {
                   }
                   return connection;
                 }));
-        clients.execute(() -> catchThrowable(() -> session.queryText("SELECT SLEEP(3600)")));
+        Future<?> unused = clients.submit(() -> session.queryText("SELECT SLEEP(3600)"));
       }
       String runningQuery =
           "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'";
       runWithRetries(() -> assertThat(primary.queryText(runningQuery)).isEqualTo("20"));
-      clients.execute(() -> catchThrowable(hungCanceller::cancelStatement));
+      Future<?> unused = clients.submit(() -> catchThrowable(hungCanceller::cancelStatement));
       handshakeStarted.await();
 
       List<Future<Throwable>> cancels = new ArrayList<>();
