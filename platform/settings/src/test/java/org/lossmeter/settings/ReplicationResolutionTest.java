@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,21 @@ class ReplicationResolutionTest {
     assertThatThrownBy(() -> loadSettings(awaitedCount, override))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void inspectsAgainWithTheTimeoutsThatDeriveFromTheFirstInspection() {
+    List<Duration> settleTimes = new ArrayList<>();
+    ReplicationResolver resolver =
+        settings -> {
+          settleTimes.add(settings.failover().settleTime());
+          return new ReplicationResolver.Resolution(
+              settings.replication(), "patroni.yml", Duration.ofSeconds(20));
+        };
+
+    SettingsLoader.load(null, List.of(), 2, resolver);
+
+    assertThat(settleTimes).last().isEqualTo(Duration.ofSeconds(30));
   }
 
   @Test

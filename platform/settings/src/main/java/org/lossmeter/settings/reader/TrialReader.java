@@ -49,7 +49,12 @@ public final class TrialReader {
     TrialSettings stated = readWithReplication(layer, cores, defaultSeed, null);
     ReplicationResolver.Resolution resolution = resolver.resolveReplication(stated);
     TrialSettings resolved = applyResolution(layer, cores, defaultSeed, stated, resolution);
-    return resolved.withDatabase(resolved.database().withObserved(resolution));
+    TrialSettings observed = resolved.withDatabase(resolved.database().withObserved(resolution));
+    if (!observed.failover().equals(stated.failover())) {
+      // The first inspection could not check the timeouts that derive from its own result.
+      resolver.resolveReplication(observed);
+    }
+    return observed;
   }
 
   private static TrialSettings applyResolution(
