@@ -2,7 +2,9 @@ package org.lossmeter.adapters.redis;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.settings.Action;
@@ -35,6 +37,7 @@ final class SentinelFaults {
     boolean primaryFailed = false;
     boolean processEnded = false;
     Duration failureDuration = Duration.ZERO;
+    SentinelBypass bypass = new SentinelBypass(binding);
     for (FaultStep step : steps) {
       if (failureDuration.compareTo(detectionTimeout) >= 0
           && affectsLink(binding, step, database, database)) {
@@ -43,6 +46,25 @@ final class SentinelFaults {
                 + step.name()
                 + " is not supported for failover.manager sentinel: a link fault between database nodes misses replication after a failover");
       }
+      if (failureDuration.compareTo(detectionTimeout) >= 0
+          && affectsLink(binding, step, database, Sentinel.PROCESS_NAME::equals)
+          && mayNameNewPrimary(
+              step.targets().contains(Role.FAILOVER_MANAGER.getLabel())
+                  ? step.peers()
+                  : step.targets())) {
+        throw new UsageException(
+            "step %s is not supported for failover.manager sentinel: a fault of the Sentinel's link to the new primary also hits replication; use sentinel-quorum"
+                .formatted(step.name()));
+      }
+      Optional<FaultStep> bypassedStep = bypass.findBypassedStep();
+      if (failureDuration.compareTo(detectionTimeout) >= 0
+          && bypassedStep.isPresent()
+          && mayReplaceNewPrimary(binding, step)) {
+        throw new UsageException(
+            "step %s must end before step %s under failover.manager sentinel: after a failover, replication takes the Sentinel's route; use sentinel-quorum"
+                .formatted(bypassedStep.get().name(), step.name()));
+      }
+      bypass.recordStep(step);
       Duration duration = step.duration() == null ? detectionTimeout : step.duration();
       if (step.action() == Action.WAIT) {
         failureDuration = primaryFailed ? failureDuration.plus(duration) : Duration.ZERO;
@@ -61,7 +83,24 @@ final class SentinelFaults {
     }
   }
 
-  private static boolean affectsLink(
+  private static boolean mayReplaceNewPrimary(TargetBinding binding, FaultStep step) {
+    return step.action() == Action.SWITCHOVER
+        || (step.canCauseFailure()
+            && !step.hasImpact(ActionProperties.Impact.NONE)
+            && !List.of("primary", "former-primary").containsAll(step.targets())
+            && Stream.concat(
+                    binding.resolveTargets(step).stream(), binding.resolvePeers(step).stream())
+                .anyMatch(process -> binding.getRole(process) == Role.DATABASE));
+  }
+
+  /** An empty list of peers selects every process. */
+  private static boolean mayNameNewPrimary(List<String> selectors) {
+    return selectors.isEmpty()
+        || !List.of("primary", "former-primary", "current-replica", "current-replicas")
+            .containsAll(selectors);
+  }
+
+  static boolean affectsLink(
       TargetBinding binding,
       FaultStep step,
       Predicate<String> firstEnd,
