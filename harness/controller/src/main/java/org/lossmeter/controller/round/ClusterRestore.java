@@ -17,6 +17,7 @@ import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.fault.StepInjector;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -52,7 +53,7 @@ final class ClusterRestore {
 
   /**
    * {@code observationCount} role observations were saved after the restore, which ended at {@code
-   * millis}. {@code loadInterrupted} is whether the workers dropped writes during it.
+   * millis}. {@code loadInterrupted} is whether writes were dropped or unacknowledged during it.
    */
   record Result(String primary, long millis, int observationCount, boolean loadInterrupted) {}
 
@@ -155,11 +156,16 @@ final class ClusterRestore {
 
   /** Counters that are read at different instants differ by up to one slot per worker. */
   private boolean hasInterruptedLoad(LoadObservation start, LoadObservation end) {
-    long droppedCount =
-        end.countDropped() - start.countDropped() - context.plan().settings().load().workers();
+    LoadInterval interval = new LoadInterval(start, end);
+    long missingCount =
+        Math.max(
+                interval.countIncrease(LoadObservation::countDropped),
+                interval.countExpectedAcks()
+                    - interval.countIncrease(LoadObservation::countAcknowledged))
+            - context.plan().settings().load().workers();
     // A worker that stalls at the end of the restore shows only in its late reply.
     return context.clock().getMillis() - end.millis() > MAX_STALL_MILLIS
-        || (double) droppedCount * (end.millis() - start.millis())
+        || (double) missingCount * (end.millis() - start.millis())
             > (double) MAX_STALL_MILLIS * (end.scheduled() - start.scheduled());
   }
 

@@ -200,7 +200,7 @@ public final class RoundSequence {
     context.progress().setActivity("writing to " + start.primary());
     Round round = number == 1 ? firstRound : createRound(number, start.primary());
     currentRound = round;
-    // A shorter window would not show that the harness had just left the primary idle.
+    // A shorter window would not show that the primary had just been idle.
     long steadyMillis =
         start.loadInterrupted()
             ? LoadWindow.LENGTH_MILLIS
