@@ -47,8 +47,26 @@ diverged server, which the stock `pause` produces, and a kill during a demotion 
 | 1 | A failed start | SIGKILL of the startup process, or of the checkpointer during a fast shutdown |
 | Signal 9 | | SIGKILL of the postmaster |
 
-A crash with status 0 during a demotion leaves the same status and log as the demotion, so these cannot close the issue. They
-would reveal a SIGKILL, but the namespace's first process is a shell, which discards an orphan's status. That narrower fix needs
-another first process for every Patroni node, and was not built.
+A crash with status 0 during a demotion leaves the same status and log as the demotion, so these cannot close the issue. The
+namespace's first process is also a shell, which discards an orphan's status.
 
 **Test.** `PatroniCasesTest.exitWithoutACrashMessageIsAnUnplannedFault`, which failed without the fix, and `SupervisedServerTest`.
+
+## A killed postmaster during a start or stop
+
+Found by a developer (a model) who examined that remainder.
+
+**Symptom.** With the default log level, SIGKILL of the postmaster that Patroni starts after a switchover gave `zero_loss`.
+
+**Cause.** No sample had seen that server, and a killed postmaster logs nothing.
+
+**Fix.** A postmaster that has logged its start or a shutdown request also logs its exit, even after a failed start. If the next one
+starts without that line, the exit is unplanned. A reload cancels the expectation, because it may raise `log_min_messages`, and so does
+Patroni's own SIGKILL. All 12 translations of PostgreSQL 15 translate all of these messages, so another language disables the rule.
+The same trial is now `unplanned_database_fault`. Two rounds each of `kill-9`, `pause`, `switchover`, `one-way-partition`,
+`damaged-log-tail`, `power-cut`, `full-partition` and `rolling-restart` had no unplanned fault in 50 starts of PostgreSQL 18. None of
+those starts failed; failed starts of 15 and 18 were run without Patroni, and logged their exit.
+
+**Still open.** A log level or language that hides those lines, SIGQUIT, and a kill after which no server starts before the final read.
+
+**Test.** `SupervisedServerTest.serverThatDidNotLogItsExitWasKilled`, of which two cases failed without the fix.

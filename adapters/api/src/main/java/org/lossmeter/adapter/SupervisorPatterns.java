@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
  * @param expectedExitMessage output that explains the exit of the current server
  * @param absenceMessage the supervisor's output when it finds no running server
  * @param crashMessage the server's output at a crash, which its settings may suppress
+ * @param serverStartMessage the server's first output, after which it must log its exit
+ * @param shutdownStartMessage the server's output at a shutdown, after which it must log its exit
+ * @param exitLoggedMessage output of that exit, or after which the server may not log it
  */
 public record SupervisorPatterns(
     Pattern permanentChildTitle,
@@ -19,4 +22,7 @@ public record SupervisorPatterns(
     Pattern startMessage,
     Pattern expectedExitMessage,
     Pattern absenceMessage,
-    Pattern crashMessage) {}
+    Pattern crashMessage,
+    Pattern serverStartMessage,
+    Pattern shutdownStartMessage,
+    Pattern exitLoggedMessage) {}

@@ -36,7 +36,7 @@ final class PatroniSetup {
 
   /**
    * A trial drops the user's {@code log} section, so Patroni logs at INFO. The startup process
-   * fails on damaged files, which the restore judges.
+   * fails on damaged files, which the restore judges. A reload may raise {@code log_min_messages}.
    */
   static final SupervisorPatterns SUPERVISOR_PATTERNS =
       new SupervisorPatterns(
@@ -49,7 +49,12 @@ final class PatroniSetup {
           Pattern.compile("WARNING: Postgresql is not running"),
           Pattern.compile(
               "LOG:  (?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
-                  + "|FATAL:  .*due to unexpected postmaster exit"));
+                  + "|FATAL:  .*due to unexpected postmaster exit"),
+          Pattern.compile("LOG:  starting PostgreSQL "),
+          Pattern.compile("LOG:  received \\w+ shutdown request"),
+          Pattern.compile(
+              "LOG:  (database system is shut down|received SIGHUP)"
+                  + "|WARNING: Sending SIGKILL to Postmaster"));
 
   private static final int ETCD_PEER_PORT = 2380;
   private static final String ALTERED_FILE = "altered.conf";

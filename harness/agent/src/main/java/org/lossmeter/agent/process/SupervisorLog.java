@@ -28,6 +28,7 @@ final class SupervisorLog {
   private @Nullable String currentPid;
   private long offset;
   private long crashCount;
+  private boolean exitMessagePending;
 
   /** Ignores what {@code file} already holds. */
   SupervisorLog(Path file, SupervisorPatterns patterns) {
@@ -66,6 +67,14 @@ final class SupervisorLog {
       currentPid = null;
     } else if (patterns.crashMessage().matcher(line).find()) {
       crashCount++;
+    } else if (patterns.serverStartMessage().matcher(line).find()) {
+      // The previous server was killed if it did not log its exit.
+      crashCount += exitMessagePending ? 1 : 0;
+      exitMessagePending = true;
+    } else if (patterns.shutdownStartMessage().matcher(line).find()) {
+      exitMessagePending = true;
+    } else if (patterns.exitLoggedMessage().matcher(line).find()) {
+      exitMessagePending = false;
     }
   }
 

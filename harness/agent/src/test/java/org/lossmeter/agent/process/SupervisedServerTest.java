@@ -24,7 +24,10 @@ class SupervisedServerTest {
           Pattern.compile("start (\\d+)"),
           Pattern.compile("demote"),
           Pattern.compile("absent"),
-          Pattern.compile("crash"));
+          Pattern.compile("crash"),
+          Pattern.compile("booting"),
+          Pattern.compile("stopping"),
+          Pattern.compile("stopped|reload"));
 
   @ParameterizedTest
   @CsvSource({"'', 1", "demote, 0", "start 0, 0", "absent;start 0, 1", "absent;demote, 1"})
@@ -47,6 +50,26 @@ class SupervisedServerTest {
 
     Files.writeString(file, START_LINE + messages.replace(';', '\n') + "\n");
     server.recordSample(List.of(), SupervisedServer.RESTART_TIMEOUT.toNanos(), false);
+
+    assertThat(server.countUnplannedExits()).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "booting, 0",
+    "booting;absent;booting, 1",
+    "booting;stopped;absent;booting, 0",
+    "booting;reload;demote;booting, 0",
+    "booting;reload;demote;stopping;booting, 1",
+    "booting;reload;demote;stopping;stopped;booting, 0"
+  })
+  void serverThatDidNotLogItsExitWasKilled(
+      String messages, long expectedCount, @TempDir Path directory) throws IOException {
+    Path file = directory.resolve("log");
+    SupervisedServer server = new SupervisedServer(new SupervisorLog(file, PATTERNS));
+    Files.writeString(file, START_LINE + messages.replace(';', '\n') + "\n");
+
+    server.recordSample(List.of(), 0, true);
 
     assertThat(server.countUnplannedExits()).isEqualTo(expectedCount);
   }
