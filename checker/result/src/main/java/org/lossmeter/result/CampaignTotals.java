@@ -15,8 +15,8 @@ import org.lossmeter.recording.LossBounds;
  * @param recoveries conclusive rounds in which the original primary resumed its role
  * @param unresolvedAttempts invalid and inconclusive attempts that may hide a loss
  * @param uncountedFaults attempts whose fault began and that have no counts, replaced or not
- * @param unboundedAttempts invalid attempts that no rerun replaces; with one, the true loss may
- *     exceed {@code lossBounds.upper}
+ * @param unboundedAttempts invalid attempts that no rerun replaces, or whose trial is pending; with
+ *     one, the true loss may exceed {@code lossBounds.upper}
  * @param inconclusiveRounds rounds of valid attempts that are no evidence
  * @param unresolvedRounds rounds in which the database may have hidden a loss
  * @param uncoveredRounds rounds whose writes a harness failure left unverified
@@ -64,7 +64,7 @@ public record CampaignTotals(
         Lists.countMatches(attempts, attempt -> attempt.verdict() == Verdict.INCONCLUSIVE),
         unresolvedAttempts,
         uncountedFaults,
-        Lists.countMatches(counted, attempt -> attempt.counts() == null),
+        countUnboundedAttempts(trials, counted),
         tallies.stream().mapToInt(RoundTally::inconclusive).sum(),
         unresolvedRounds,
         tallies.stream().mapToInt(RoundTally::uncovered).sum(),
@@ -83,6 +83,16 @@ public record CampaignTotals(
             .filter(Objects::nonNull)
             .reduce(Counts::add)
             .orElse(null));
+  }
+
+  /** The agents may still hold a loss of a pending trial's invalid attempt. */
+  private static int countUnboundedAttempts(
+      List<TrialSummary> trials, List<AttemptSummary> counted) {
+    List<AttemptSummary> pending =
+        TrialSummary.listAttempts(trials.stream().filter(TrialSummary::pending).toList());
+    return Lists.countMatches(counted, attempt -> attempt.counts() == null)
+        + Lists.countMatches(
+            pending, attempt -> attempt.counts() == null && !counted.contains(attempt));
   }
 
   public boolean hasUpperBound() {

@@ -23,7 +23,6 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
-import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.coordinator.campaign.UnpublishedCampaign;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
@@ -86,12 +85,9 @@ final class ReportCommand implements Callable<Integer> {
         unpublishedDirectories.add(directory);
         continue;
       }
-      boolean running =
-          Files.isReadable(directory.resolve(OutputLock.FILE_NAME))
-              && OutputLock.isLocked(directory);
       CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
       Verification verification =
-          running
+          snapshot.running()
               ? Verification.verifyRunningCampaign(
                   directory, snapshot.published(), snapshot.result())
               : Verification.verifyWithCache(directory, snapshot.published(), snapshot.result());
@@ -100,7 +96,7 @@ final class ReportCommand implements Callable<Integer> {
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(directory, problems);
       }
-      copies.add(CampaignCopy.of(directory, snapshot.result(), running));
+      copies.add(CampaignCopy.of(directory, snapshot.result(), snapshot.running()));
     }
     for (Path directory : unpublishedDirectories) {
       if (copies.isEmpty()) {

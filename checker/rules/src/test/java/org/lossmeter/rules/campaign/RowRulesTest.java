@@ -44,6 +44,24 @@ class RowRulesTest {
   }
 
   @Test
+  void invalidAttemptRemovesTheUpperBoundWhileItsTrialIsPending() {
+    CampaignModel campaign =
+        new CampaignModel()
+            .addCleanTrial()
+            .addTrial(
+                attempt -> {
+                  attempt.stopByHarness();
+                  attempt.conclusive = 0;
+                });
+    campaign.trials.set(0, campaign.trials.get(0).withPending(true));
+    assertThat(campaign.getFirstRow().totals().hasUpperBound()).isTrue();
+
+    campaign.trials.set(1, campaign.trials.get(1).withPending(true));
+
+    assertThat(campaign.getFirstRow().totals().hasUpperBound()).isFalse();
+  }
+
+  @Test
   void repeatedSeedAddsItsLossesButNoCleanRound() {
     CampaignModel campaign =
         new CampaignModel()

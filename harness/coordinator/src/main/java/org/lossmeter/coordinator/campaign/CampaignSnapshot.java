@@ -2,11 +2,13 @@ package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,20 +30,24 @@ import org.lossmeter.rules.campaign.Pooling;
  * directories while the campaign runs, after its coordinator was killed, and in a partial copy.
  *
  * @param result {@code campaign.json} with the recordings and findings that it omits
- * @param omissions one line for each attempt without a recording whose findings {@code
- *     campaign.json} omits
+ * @param running whether a coordinator holds the directory's lock
+ * @param omissions one line for each started attempt whose findings {@code campaign.json} may omit
  * @param problems one line for each attempt whose evidence is missing; {@code result} is then no
  *     answer
  */
 public record CampaignSnapshot(
     CampaignResult published,
     CampaignResult result,
+    boolean running,
     List<String> omissions,
     List<String> problems) {
 
   public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
+    boolean running =
+        Files.isReadable(campaignDirectory.resolve(OutputLock.FILE_NAME))
+            && OutputLock.isLocked(campaignDirectory);
     CampaignResult published = CampaignFiles.read(campaignDirectory);
-    Collector collector = new Collector(campaignDirectory, published);
+    Collector collector = new Collector(campaignDirectory, published, running);
     for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
       collector.problems.add(name + ": progress.json shows findings, but their files are missing");
     }
@@ -53,7 +59,8 @@ public record CampaignSnapshot(
         trials.equals(published.trials())
             ? published
             : CampaignResult.of(published.campaigns(), published.settings(), trials);
-    return new CampaignSnapshot(published, result, collector.omissions, collector.problems);
+    return new CampaignSnapshot(
+        published, result, running, collector.omissions, collector.problems);
   }
 
   /** Returns the unlisted attempts, and the invalid ones that a coordinator may have reopened. */
@@ -76,9 +83,11 @@ public record CampaignSnapshot(
     final List<String> omissions = new ArrayList<>();
     final List<String> problems = new ArrayList<>();
     private final Path campaignDirectory;
+    private final boolean running;
 
-    Collector(Path campaignDirectory, CampaignResult published) {
+    Collector(Path campaignDirectory, CampaignResult published, boolean running) {
       this.campaignDirectory = campaignDirectory;
+      this.running = running;
 
       published.trials().forEach(trial -> trialsById.put(trial.trialId(), trial));
     }
@@ -91,7 +100,7 @@ public record CampaignSnapshot(
       boolean hasFindings = false;
       try {
         hasFindings = new AttemptDirectory(directory).hasFindings();
-        if (hasFindings && info != null) {
+        if (info != null) {
           findings =
               AttemptReader.summarizeUnrecorded(
                   campaignDirectory,
@@ -138,8 +147,11 @@ public record CampaignSnapshot(
       if (recorded != null) {
         attempts.add(recorded);
       }
-      if (findings != null && addsEvidence(findings, recorded)) {
-        attempts.add(findings.withBuildVersion(trial.buildVersion()));
+      boolean counted = findings != null && addsEvidence(findings, recorded);
+      if (counted) {
+        attempts.add(Objects.requireNonNull(findings).withBuildVersion(trial.buildVersion()));
+      }
+      if (counted || recorded == null) {
         omissions.add(
             name
                 + ": campaign.json omits the findings of this unfinished attempt; wait for a running campaign, or continue a stopped one with --resume");
@@ -149,11 +161,13 @@ public record CampaignSnapshot(
           Pooling.mergeCopies(List.of(trial.withAttempts(attempts).withPending(true))).get(0));
     }
 
-    /** An invalid recording lacks the findings that a returning machine delivered after it. */
-    private static boolean addsEvidence(
-        AttemptSummary findings, @Nullable AttemptSummary recorded) {
+    /**
+     * Without a running coordinator, the agents may hold findings that nobody has copied. An
+     * invalid recording lacks the findings that a returning machine delivered after it.
+     */
+    private boolean addsEvidence(AttemptSummary findings, @Nullable AttemptSummary recorded) {
       return recorded == null
-          ? !AttemptRules.isReplaceable(findings)
+          ? (!running || !AttemptRules.isReplaceable(findings))
           : recorded.counts() == null
               && KnownFindings.countLost(findings) > KnownFindings.countLost(recorded);
     }

@@ -60,6 +60,31 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void uncollectedAttemptFailsVerificationAndHasNoUpperBound() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess clean = startNight("clean");
+    awaitNextController().finishAttempt(0);
+    clean.awaitExit(0);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    assertThat(fixture.runCommand(5, "report", "clean", "out")).contains("0 lost in 1 failover");
+    campaign.killProcess();
+    controller.finishAttempt(7);
+
+    assertThat(fixture.runCommand(4, "verify", "out")).contains("unfinished attempt", "--resume");
+    assertThat(fixture.runCommand(5, "report", "clean", "out"))
+        .contains("an unknown number lost in 1 failover", "1 injected fault went uncounted")
+        .doesNotContain("lost 0");
+
+    copyDirectory("out", "killed");
+    startNight("out").awaitExit(3);
+    fixture.runCommand(0, "verify", "out");
+    assertThat(fixture.runCommand(3, "report", "clean", "killed", "out"))
+        .contains("7 lost in 1 of 2 failovers")
+        .doesNotContain("at least 7");
+  }
+
+  @Test
   void partialCopyOfAKilledCampaignIsRefused() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess campaign = startNight("out");
