@@ -213,6 +213,15 @@ public final class WorkerGroup {
     return new LoadInterval(start == null ? LoadObservation.ZERO : start.getValue(), end);
   }
 
+  /** Returns the earliest recent observation that no ack followed until {@code end}. */
+  public LoadObservation findIdleStart(LoadObservation end) {
+    return recentObservations.values().stream()
+        .filter(sample -> sample.millis() < end.millis())
+        .filter(sample -> sample.countAcknowledged() == end.countAcknowledged())
+        .findFirst()
+        .orElse(end);
+  }
+
   private LoadObservation rememberObservation(LoadObservation observation) {
     // A late reply has later counters than observation.millis().
     long nowMillis = clock.getMillis();

@@ -114,6 +114,11 @@ final class IdlePrimaryWatch {
   /** {@code marked} holds the counters at the marker of {@code step}. */
   void recordInjection(FaultStep step, LoadObservation marked, List<StepObservation> begunSteps) {
     recordSample(marked, begunSteps);
+    if (injectedSteps.isEmpty()) {
+      // The window's share of acks bounds the idle time only at a constant rate.
+      lastLoadSample = context.workers().findIdleStart(marked);
+      idle = exceedsIdleLimit(lastLoadSample, maxIdleMillis);
+    }
     if (hitsIdleSuccessor(step, begunSteps)) {
       idleBeforeSteps.add(step.name());
     }

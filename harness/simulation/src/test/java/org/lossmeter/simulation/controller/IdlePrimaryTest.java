@@ -42,6 +42,22 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
+  /** A peak of {@code load.stages} can hide this idle time in the share of the 5 s window. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', 8000, true",
+    "'', 9600, false",
+    "'{action: link-delay, target: primary, peers: replicas, delay: 1s},', 8000, true",
+    "'{action: link-delay, target: primary, peers: replicas, delay: 1s}, {action: wait, duration: 400ms},', 9600, true"
+  })
+  void countsTheIdleTimeBeforeTheFirstStep(
+      String earlierSteps, long lastAckMillis, boolean expected) {
+    FakeTrial trial = new FakeTrial("fault.steps=[" + earlierSteps + FakeTrial.KILL + "]");
+    trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
   /** The wait ends in a fallback at 14 s, but no client reaches the primary any more. */
   @Test
   void recordsAnIdlePrimaryAfterItsFallback() {
