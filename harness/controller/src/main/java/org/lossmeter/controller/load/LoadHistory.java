@@ -78,7 +78,7 @@ public final class LoadHistory {
         .reduce(SlotCounters.ZERO, SlotCounters::add);
   }
 
-  /** Returns whether the latest statuses show that no client could receive an ack. */
+  /** Returns whether the latest statuses show that almost none of the load could receive an ack. */
   public boolean areRepliesStalled() {
     return areRepliesStalled(statusByWorker.keySet());
   }
@@ -87,12 +87,19 @@ public final class LoadHistory {
     long latestMillis =
         statusByWorker.values().stream().mapToLong(WorkerStatus::elapsedMillis).max().orElse(0);
     List<WorkerStatus> statuses = listStatuses(workers);
+    List<WorkerStatus> usable =
+        statuses.stream()
+            .filter(status -> !status.repliesStalled())
+            .filter(status -> latestMillis - status.elapsedMillis() < MAX_STATUS_AGE_MILLIS)
+            .toList();
     return statuses.stream().anyMatch(WorkerStatus::repliesStalled)
-        && statuses.stream()
-            .allMatch(
-                status ->
-                    status.repliesStalled()
-                        || latestMillis - status.elapsedMillis() >= MAX_STATUS_AGE_MILLIS);
+        && (usable.isEmpty()
+            || sumScheduledSlots(usable)
+                < WorkerStatus.NEGLIGIBLE_LOAD_SHARE * sumScheduledSlots(statuses));
+  }
+
+  private static long sumScheduledSlots(List<WorkerStatus> statuses) {
+    return statuses.stream().mapToLong(WorkerStatus::scheduledSlots).sum();
   }
 
   /**

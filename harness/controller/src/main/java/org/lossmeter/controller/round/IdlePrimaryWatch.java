@@ -514,6 +514,6 @@ final class IdlePrimaryWatch {
   private boolean exceedsIdleLimit(LoadObservation start, long limitMillis) {
     LoadInterval interval = new LoadInterval(start, lastSample);
     return interval.countIncrease(LoadObservation::millis) > limitMillis
-        && interval.countIncrease(load -> load.countOffered() - load.stalled()) >= MIN_WRITE_COUNT;
+        && interval.countIncrease(LoadObservation::countOffered) >= MIN_WRITE_COUNT;
   }
 }

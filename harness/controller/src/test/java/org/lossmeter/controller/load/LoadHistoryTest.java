@@ -26,12 +26,27 @@ class LoadHistoryTest {
     assertThat(history.areRepliesStalled(List.of("worker-2"))).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "200, false"})
+  void nearlyIdleWorkerDoesNotHideAStall(long scheduledSlots, boolean expected) {
+    LoadHistory history = new LoadHistory(1);
+    history.recordStatus("worker-1", createStatus(10_000, true, 2_000));
+    history.recordStatus("worker-2", createStatus(10_000, false, scheduledSlots));
+
+    assertThat(history.areRepliesStalled()).isEqualTo(expected);
+  }
+
   private static WorkerStatus createStatus(long elapsedMillis, boolean repliesStalled) {
+    return createStatus(elapsedMillis, repliesStalled, 0);
+  }
+
+  private static WorkerStatus createStatus(
+      long elapsedMillis, boolean repliesStalled, long scheduledSlots) {
     return new WorkerStatus(
         1,
         WorkerStatus.State.RUNNING,
         elapsedMillis,
-        0,
+        scheduledSlots,
         0,
         0,
         0,

@@ -58,6 +58,17 @@ final class ClientAssignment {
     return slots.stream().mapToDouble(slot -> shareBySlot[slot]).toArray();
   }
 
+  /** Returns each connection's share of this worker's load. */
+  double[] computeConnectionShares(int connectionCount) {
+    double[] clientShares = getShares();
+    double workerShare = Arrays.stream(clientShares).sum();
+    double[] shares = new double[connectionCount];
+    for (int index = 0; index < clientShares.length; index++) {
+      shares[index % connectionCount] += clientShares[index] / workerShare;
+    }
+    return shares;
+  }
+
   /** {@code writeCount} is the number of writes of all workers that the reservations must cover. */
   long[] computeWindowSizes(long writeCount) {
     return Arrays.stream(getShares())

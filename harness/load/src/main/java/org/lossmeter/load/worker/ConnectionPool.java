@@ -20,6 +20,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
+import org.lossmeter.load.WorkerStatus;
 
 /**
  * A worker's connections. A client has one connection at a time, so its writes are resolved in send
@@ -45,6 +46,9 @@ final class ConnectionPool {
   private final IntPredicate cancelsOnTimeout;
   private final @Nullable ClientConnection[] connections;
 
+  /** By connection index, its share of the worker's load. */
+  private final double[] loadShares;
+
   /** By connection index; empty without {@code load.retries}. */
   private final List<RetryQueue> retryQueues;
 
@@ -67,7 +71,7 @@ final class ConnectionPool {
       WriteClient writeClient,
       EventLoop loop,
       List<String> nodes,
-      int connectionCount,
+      double[] loadShares,
       List<RetryQueue> retryQueues,
       IntPredicate cancelsOnTimeout,
       Function<String, ClientConnection> connectionFactory) {
@@ -77,8 +81,9 @@ final class ConnectionPool {
     this.retryQueues = retryQueues;
     this.cancelsOnTimeout = cancelsOnTimeout;
     this.connectionFactory = connectionFactory;
-    this.connections = new ClientConnection[connectionCount];
-    this.stallEndMicros = new long[connectionCount];
+    this.loadShares = loadShares;
+    this.connections = new ClientConnection[loadShares.length];
+    this.stallEndMicros = new long[loadShares.length];
   }
 
   @Nullable ClientConnection findConnection(int clientIndex) {
@@ -94,7 +99,7 @@ final class ConnectionPool {
     return nowMicros < stallEndMicros[clientIndex % connections.length];
   }
 
-  /** See {@link org.lossmeter.load.WorkerStatus#repliesStalled}. Call it once per status. */
+  /** See {@link WorkerStatus#repliesStalled}. Call it once per status. */
   boolean areRepliesStalled() {
     boolean stalled = repliesStalled || stallUnreported;
     stallUnreported = false;
@@ -102,11 +107,13 @@ final class ConnectionPool {
   }
 
   private void observeStalls(long nowMicros) {
-    int index = 0;
-    while (index < connections.length && isStalled(index, nowMicros)) {
-      index++;
+    double usableShare = 0;
+    for (int index = 0;
+        index < connections.length && usableShare < WorkerStatus.NEGLIGIBLE_LOAD_SHARE;
+        index++) {
+      usableShare += isStalled(index, nowMicros) ? 0 : loadShares[index];
     }
-    if (index == connections.length) {
+    if (usableShare < WorkerStatus.NEGLIGIBLE_LOAD_SHARE) {
       stallUnreported = true;
       fullStallExpiryMicros = nowMicros + RECENT_STALL_MICROS;
     }

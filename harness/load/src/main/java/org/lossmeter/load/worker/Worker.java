@@ -100,7 +100,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             writeClient,
             loop,
             plan.settings().describeTopology().listEndpoints(configuration.name()),
-            connectionCount,
+            assignment.computeConnectionShares(connectionCount),
             Stream.generate(() -> new RetryQueue(load.retries(), load.timeout(), recorder))
                 .limit(load.retries() > 0 ? connectionCount : 0)
                 .toList(),

@@ -109,6 +109,19 @@ class SlotCountersTest {
   }
 
   @Test
+  void nearlyIdleConnectionDoesNotHideAStall() throws IOException {
+    simulated =
+        new SimulatedWorker(
+            SimulatedWorker.createConfiguration(directory, 1, "load.client_skew=10"));
+    simulated.startLoad();
+    simulated.runTicks(100);
+    simulated.database.connections.get(0).stalled = true;
+    simulated.runTicks(100);
+
+    assertThat(simulated.getStatus().repliesStalled()).isTrue();
+  }
+
+  @Test
   void reportsAStallBetweenTwoStatuses() {
     simulated.database.connections.forEach(connection -> connection.stalled = true);
     simulated.runTicks(100);

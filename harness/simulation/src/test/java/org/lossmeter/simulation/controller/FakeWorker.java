@@ -35,6 +35,9 @@ final class FakeWorker implements WorkerApi {
   /** Whether the status reports the writes beyond {@link #capacity} as rejected. */
   boolean excessRejected;
 
+  /** Whether the status attributes the writes beyond {@link #capacity} to {@code conditions}. */
+  boolean excessStalled;
+
   /** Whether too few replicas are the cause of those rejections. */
   boolean replicaShortage;
 
@@ -193,7 +196,7 @@ final class FakeWorker implements WorkerApi {
                 dueCount - offeredCount,
                 0,
                 sentCount,
-                0));
+                excessStalled ? offeredCount - sentCount : 0));
     simulator.scheduleTask(TICK_MILLIS * Simulator.MILLISECOND, this::handleTick);
   }
 }

@@ -311,6 +311,17 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
+  /** Another connection is usable, but its client sends nothing. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "100, false"})
+  void discardedRepliesExplainNoTimeWithoutAnyAck(long capacity, boolean expected) {
+    FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
+    trial.worker.excessStalled = true;
+    trial.runAt(12_010, () -> trial.worker.capacity = capacity);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
   @Test
   void recordsRejectionsDuringASlowdown() {
     FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
