@@ -13,7 +13,8 @@ them. After 250 ms, a silent handshake no longer delays the others. A worker has
 **Second cause.** MariaDB still refused logins in 2 of 6 reruns. Its cancels end some commits, so fewer sessions remain than the throttle needs, and all clients
 reconnected at once. With a stalled commit and no room for all clients, they now reconnect one at a time, as on PostgreSQL.
 
-**Reruns.** MariaDB 10.11 refused 3 to 25 logins in 6 of 7 trials before the fix, and none in 6 after it. The most connections on MySQL fell from 144 to 135.
+**Reruns.** MariaDB 10.11 refused 3 to 61 logins in 9 of 13 trials before the fix. After it, 1 of 12 trials had 2 refusals, whose cause was not traced.
+The most connections on MySQL fell from 144 to 135.
 MariaDB lost nothing in some trials, both before and after the fix, although every cancel arrived.
 
 **Cost.** A cancel can wait 250 ms for another one's handshake.

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.configuration.DirectReplication;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -170,11 +171,36 @@ final class ClusterChecks implements AutoCloseable {
     SemiSyncStatus status = pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus);
     if (rules.countAwaitedReplicas(primary) > 0
         && status.replicaCount() < rules.countConfirmingReplicas(primary)) {
+      if (isAttached()) {
+        checkCascade(primary);
+      }
       throw new IOException(
           "expected %s semi-sync replicas of %s: %s"
               .formatted(rules.countConfirmingReplicas(primary), primary, status));
     }
     return rules;
+  }
+
+  /** Throws if a replica's source is another replica. */
+  private void checkCascade(String primary) throws IOException {
+    List<String> replicas = listNodes().stream().filter(node -> !node.equals(primary)).toList();
+    Set<String> sourceIds = new HashSet<>();
+    for (String replica : replicas) {
+      for (SqlRow channel : queryClusterChannels(replica)) {
+        if ("Yes".equals(channel.values().get(flavor.translateName("Replica_IO_Running")))) {
+          sourceIds.add(channel.values().get(flavor.translateName("Source_Server_Id")));
+        }
+      }
+    }
+    for (String replica : replicas) {
+      if (sourceIds.contains(queryServerId(replica))) {
+        throw DirectReplication.createCascadeRefusal(replica);
+      }
+    }
+  }
+
+  private String queryServerId(String node) throws IOException {
+    return pool.runQuery(node, STATUS_TIMEOUT, session -> session.queryText("SELECT @@server_id"));
   }
 
   /** Throws unless every node but {@code primary} replicates from the cluster by GTID. */
@@ -197,8 +223,7 @@ final class ClusterChecks implements AutoCloseable {
     }
     Set<String> serverIds = new HashSet<>();
     for (String peer : listNodes()) {
-      serverIds.add(
-          pool.runQuery(peer, STATUS_TIMEOUT, session -> session.queryText("SELECT @@server_id")));
+      serverIds.add(queryServerId(peer));
     }
     String column = flavor.translateName("Source_Server_Id");
     List<SqlRow> clusterChannels =

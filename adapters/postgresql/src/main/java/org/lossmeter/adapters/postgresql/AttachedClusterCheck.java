@@ -2,9 +2,11 @@ package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.configuration.DirectReplication;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Durations;
@@ -92,6 +94,27 @@ record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettin
             "on %s, %s leaves %d connections, but load.clients and the read need %d"
                 .formatted(node, limit.getKey(), limit.getValue(), requiredCount));
       }
+    }
+  }
+
+  /** Throws if every standby streams, one has a standby, and {@code primary} lacks a sender. */
+  void checkCascade(String primary) throws IOException {
+    String senderQuery = "SELECT count(*) FROM pg_stat_replication";
+    List<String> upstreams = new ArrayList<>();
+    for (String node : nodes) {
+      if (node.equals(primary)) {
+        continue;
+      }
+      if (queryNumber(node, "SELECT count(*) FROM pg_stat_wal_receiver WHERE status = 'streaming'")
+          == 0) {
+        return;
+      }
+      if (queryNumber(node, senderQuery) > 0) {
+        upstreams.add(node);
+      }
+    }
+    if (!upstreams.isEmpty() && queryNumber(primary, senderQuery) < nodes.size() - 1) {
+      throw DirectReplication.createCascadeRefusal(upstreams.get(0));
     }
   }
 

@@ -98,6 +98,7 @@ class PostgresqlObserver implements ClusterObserver {
     AttachedClusterCheck check = new AttachedClusterCheck(pool, nodes, plan.settings());
     check.checkConnectionLimits();
     check.checkPublications();
+    check.checkCascade(primary);
     confirmReplication(primary);
     check.awaitStandbys(primary);
 

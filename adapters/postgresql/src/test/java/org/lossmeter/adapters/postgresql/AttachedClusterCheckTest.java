@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
@@ -51,6 +53,21 @@ class AttachedClusterCheckTest {
     ServerPrograms.runProgram(List.of("sh", "-c", "kill -STOP " + sender));
 
     cluster.assertAttachRefused("database-3 did not receive the WAL of database-1", login);
+  }
+
+  @Test
+  void refusesACascade() throws IOException {
+    String upstream =
+        ServerParameters.formatPrimaryConnection(cluster.getContext().plan(), NODE_3, NODE_2);
+    cluster.killNode(NODE_3);
+    cluster.startNode(NODE_3, "--primary_conninfo=" + upstream);
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                cluster.assertAttachRefused(
+                    "database-2 has a replica of its own", login, "load.clients=4"));
   }
 
   @Test

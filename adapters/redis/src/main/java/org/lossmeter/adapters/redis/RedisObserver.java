@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
@@ -10,6 +11,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.SettingConflict;
+import org.lossmeter.adapters.configuration.DirectReplication;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AckPoint;
@@ -54,8 +56,30 @@ class RedisObserver implements ClusterObserver {
         confirmReadable(node);
         MemoryBudget.checkPlannedLoad(node, connector.queryInfo(node), plan.settings().load());
       }
+      checkCascade();
     } else {
       new RedisInspector(plan.settings(), machine).confirmRunningServers(connector);
+    }
+  }
+
+  /** Throws if every replica's link is up, one has a replica, and the primary lacks a replica. */
+  private void checkCascade() throws IOException {
+    List<String> primaries = new ArrayList<>();
+    List<String> upstreams = new ArrayList<>();
+    for (String node : nodes) {
+      ServerInfo info = connector.queryInfo(node);
+      if (info.isPrimary()) {
+        primaries.add(node);
+      } else if (!"up".equals(info.fields().get("master_link_status"))) {
+        return;
+      } else if (info.countOnlineReplicas() > 0) {
+        upstreams.add(node);
+      }
+    }
+    if (!upstreams.isEmpty()
+        && primaries.size() == 1
+        && connector.queryInfo(primaries.get(0)).getNumber("connected_slaves") < nodes.size() - 1) {
+      throw DirectReplication.createCascadeRefusal(upstreams.get(0));
     }
   }
 

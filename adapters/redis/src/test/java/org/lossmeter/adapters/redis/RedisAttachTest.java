@@ -33,6 +33,7 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.EventLoops;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
@@ -74,6 +75,19 @@ class RedisAttachTest {
     assertThat(listAttachedKeys()).isEmpty();
     cluster.attachCluster(login, SMALL_LOAD);
     assertThat(listAttachedKeys()).hasSize(1);
+  }
+
+  @Test
+  void shouldRefuseACascade() throws IOException {
+    Endpoint upstream = cluster.getContext().plan().getProcess(NODE_2).address();
+    connector.runQuery(NODE_3, TIMEOUT, jedis -> jedis.replicaof(upstream.host(), upstream.port()));
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                cluster.assertAttachRefused(
+                    "database-2 has a replica of its own", login, SMALL_LOAD));
   }
 
   @Test

@@ -1,11 +1,19 @@
 package org.lossmeter.adapters.configuration;
 
 import java.util.List;
+import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.UsageException;
 
 /** Every replica of a trial follows the primary, whatever upstream the user's files name. */
 public final class DirectReplication {
   private DirectReplication() {}
+
+  /** Returns the refusal of an attached cluster in which a node follows {@code replica}. */
+  public static PermanentSetupException createCascadeRefusal(String replica) {
+    return new PermanentSetupException(
+        replica
+            + " has a replica of its own, but cascading replication is not supported; point all nodes at the primary");
+  }
 
   /**
    * Throws if two replicas name different upstreams.

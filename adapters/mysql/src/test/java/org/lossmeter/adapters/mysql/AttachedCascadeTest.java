@@ -1,0 +1,49 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Endpoint;
+
+@Tag("extended")
+class AttachedCascadeTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void semiSyncCascadeIsRefused(String type, @TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, type);
+    runWithRetries(() -> cluster.getObserver().confirmReplication(NODE_1));
+    Endpoint upstream = cluster.getContext().plan().getProcess(NODE_2).address();
+    String change =
+        type.equals("mysql")
+            ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %s"
+            : "CHANGE MASTER TO MASTER_HOST = '%s', MASTER_PORT = %s";
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_3,
+        "STOP REPLICA",
+        change.formatted(upstream.host(), upstream.port()),
+        "START REPLICA");
+    DatabaseLogin login = MysqlStatements.getLogin(cluster);
+
+    runWithRetries(
+        () ->
+            assertThatThrownBy(() -> cluster.attachCluster(login))
+                .isInstanceOf(PermanentSetupException.class)
+                .hasMessageContaining("database-2 has a replica of its own"));
+  }
+}
