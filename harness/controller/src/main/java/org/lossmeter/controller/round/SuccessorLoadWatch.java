@@ -1,5 +1,6 @@
 package org.lossmeter.controller.round;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.fact.ReferenceStep;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.RoleMonitor;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -14,8 +16,8 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
- * Follows the load on an elected primary while an earlier one is still writable. Only its own acks
- * and waiting commits count.
+ * Follows the load on an elected primary while an earlier one is still writable. For a step on it
+ * alone, only its own acks and waiting commits count.
  */
 final class SuccessorLoadWatch {
   private final RoleMonitor monitor;
@@ -24,20 +26,32 @@ final class SuccessorLoadWatch {
 
   private static final class Successor {
     final String node;
-    LoadObservation lastLoadSample;
+    final LoadState ownLoad;
+    final LoadState anyPrimaryLoad;
     boolean acknowledged;
+
+    Successor(String node, LoadObservation firstSample) {
+      this.node = node;
+      this.ownLoad = new LoadState(firstSample);
+      this.anyPrimaryLoad = new LoadState(firstSample);
+    }
+  }
+
+  private static final class LoadState {
+    LoadObservation lastLoadSample;
 
     /** Whether a query since {@code lastLoadSample} found no waiting commit. */
     boolean idle;
 
-    Successor(String node, LoadObservation firstSample) {
-      this.node = node;
+    LoadState(LoadObservation firstSample) {
       this.lastLoadSample = firstSample;
     }
 
-    void recordLoad(LoadObservation sample) {
-      lastLoadSample = sample;
-      idle = false;
+    void recordResult(LoadObservation sample, boolean loadSeen) {
+      if (sample.millis() >= lastLoadSample.millis()) {
+        idle = !loadSeen;
+        lastLoadSample = loadSeen ? sample : lastLoadSample;
+      }
     }
   }
 
@@ -64,34 +78,50 @@ final class SuccessorLoadWatch {
     successor = current;
     if (interval.countAcks(node) > 0) {
       current.acknowledged = true;
-      current.recordLoad(sample);
+      current.ownLoad.recordResult(sample, true);
+      current.anyPrimaryLoad.recordResult(sample, true);
     } else if (current.acknowledged || steps.stream().noneMatch(SuccessorLoadWatch::isReference)) {
-      commitWaitQuery.apply(node).thenAccept(waits -> recordReply(current, sample, waits));
+      queryPrimaries(current, interval);
     }
   }
 
-  private static void recordReply(Successor queried, LoadObservation sample, boolean commitWaits) {
-    if (sample.millis() < queried.lastLoadSample.millis()) {
-      return;
+  private void queryPrimaries(Successor current, LoadInterval interval) {
+    List<CompletableFuture<Boolean>> results = new ArrayList<>();
+    for (String node : listPrimaries()) {
+      boolean hasAcks = interval.countAcks(node) > 0;
+      // Commits go on waiting on an earlier primary after their clients have moved.
+      boolean clientsMoved = current.acknowledged && !node.equals(current.node);
+      CompletableFuture<Boolean> loadSeen =
+          hasAcks || clientsMoved
+              ? CompletableFuture.completedFuture(hasAcks)
+              : commitWaitQuery.apply(node);
+      if (node.equals(current.node)) {
+        loadSeen.thenAccept(seen -> current.ownLoad.recordResult(interval.end(), seen));
+      }
+      results.add(loadSeen);
     }
-    if (commitWaits) {
-      queried.recordLoad(sample);
-    } else {
-      queried.idle = true;
-    }
+    Futures.collectResults(results)
+        .thenAccept(
+            seen -> current.anyPrimaryLoad.recordResult(interval.end(), seen.contains(true)));
   }
 
   /**
-   * Returns a value if the successor is idle and the only primary that {@code step} targets. Before
-   * its first ack the clients may be reconnecting, which excuses every step except the round's
-   * fault.
+   * Returns a value if {@code step} targets no other primary than an idle successor, or if all
+   * primaries are idle. Only the round's fault is judged if it spares the successor, or precedes
+   * its first ack, before which the clients may be reconnecting.
    */
   Optional<IdlePeriod> findIdlePeriod(StepObservation step) {
+    Successor current = successor;
     List<String> targets = listPrimaries().stream().filter(step.targets()::contains).toList();
-    return Optional.ofNullable(successor)
-        .filter(current -> current.idle && targets.equals(List.of(current.node)))
-        .filter(current -> current.acknowledged || isReference(step))
-        .map(current -> new IdlePeriod(current.node, current.lastLoadSample));
+    if (current == null
+        || !(isReference(step) || (current.acknowledged && targets.contains(current.node)))) {
+      return Optional.empty();
+    }
+    LoadState load =
+        targets.equals(List.of(current.node)) ? current.ownLoad : current.anyPrimaryLoad;
+    return load.idle
+        ? Optional.of(new IdlePeriod(current.node, load.lastLoadSample))
+        : Optional.empty();
   }
 
   private Optional<String> findSuccessor(List<StepObservation> steps) {

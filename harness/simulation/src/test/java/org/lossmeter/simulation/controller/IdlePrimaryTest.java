@@ -231,6 +231,37 @@ class IdlePrimaryTest {
     assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
   }
 
+  /** Both database-1 and database-2 are writable from 13 s until the kill at 16 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "databases, database-2, 14000, false, true",
+    "databases, database-2, 17000, false, false",
+    "databases, database-1, 17000, false, false",
+    "databases, database-2, 14000, true, true",
+    "databases, database-1, 12000, true, false",
+    "database-1, database-2, 14000, false, true",
+    "database-1, database-2, 17000, false, false"
+  })
+  void faultOnTwoPrimariesNeedsLoadOnEither(
+      String target,
+      String destination,
+      long lastAckMillis,
+      boolean commitWaits,
+      boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 6s}, {name: fault, action: signal, signal: kill, target: %s}]"
+                .formatted(target));
+    trial.cluster.unconfirmedCommit = commitWaits ? OptionalLong.of(1) : OptionalLong.empty();
+    trial.cluster.waitingNode = "database-1";
+    trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+    trial.runAt(13_000, () -> trial.worker.destination = destination);
+    trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
+    trial.electAt(18_000, "database-3", 3);
+
+    assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
+  }
+
   /** A tool that fences the old primary in the network gives the same observations. */
   @Test
   void recordsAnIdlePrimaryAfterAnExternalToolsPromotion() {
