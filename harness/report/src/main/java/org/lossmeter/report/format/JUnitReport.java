@@ -62,7 +62,10 @@ public final class JUnitReport {
       testCases.add(
           new TestCase(
               trial.profile() + "." + trial.fault(),
-              trial.trialId(),
+              // Trial IDs repeat across campaigns, and CI tools keep one result per name.
+              result.campaigns().size() > 1
+                  ? trial.trialId() + " of " + trial.campaignId()
+                  : trial.trialId(),
               toStatus(CampaignRules.decideTrialVerdict(trial)),
               describeAttempts(trial)));
     }
