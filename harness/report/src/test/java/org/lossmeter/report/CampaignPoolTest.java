@@ -2,8 +2,10 @@ package org.lossmeter.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.report.SyntheticAttempt.CLEAN;
+import static org.lossmeter.report.campaign.RecordedSettings.computeStatedPlanDigest;
 import static org.lossmeter.result.Expectation.ZERO_LOSS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,8 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Json;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.ReplicationResolver;
+import org.lossmeter.settings.ServerSizes;
 
 class CampaignPoolTest {
   @TempDir Path directory;
@@ -112,6 +118,112 @@ class CampaignPoolTest {
     poolCampaigns(second, third);
 
     assertThat(pool.buildReport(0.96).result().profiles().get(0).answer()).isEqualTo(expected);
+  }
+
+  /** The files can change after the planning, so its observations do not identify the servers. */
+  @ParameterizedTest
+  @CsvSource({
+    "sizes,LOSS,on,NOT_YET",
+    "unread_files,LOSS,on,NOT_YET",
+    "sizes,UNCOVERED,on,NOT_YET",
+    "sizes,AGENT_LOST_AFTER_LOSS,off,NOT_YET",
+    "sizes,CLEAN,on,YES",
+    "sizes,LOSS,off,YES",
+    "sizes,UNCOVERED,off,YES"
+  })
+  void findingCountsAgainstTheSameServersUnderOtherPlanningObservations(
+      String observation, SyntheticAttempt attempt, String strictMode, Answer expected)
+      throws IOException {
+    String[] overrides = {"database.type=mysql", "database.configuration=production"};
+    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
+    second.planTrial("files", ZERO_LOSS, overrides).addAttempts(CLEAN);
+    third.setServer("1.0", strictMode);
+    third.resolver =
+        settings ->
+            new ReplicationResolver.Resolution(
+                settings.replication(),
+                null,
+                null,
+                observation.equals("sizes") ? new ServerSizes(1 << 28, 0) : null,
+                observation.equals("unread_files") ? List.of("included.conf") : List.of());
+    third.planTrial("files", ZERO_LOSS, overrides).addAttempts(attempt);
+    poolCampaigns(second, third);
+
+    assertThat(pool.buildReport(0.96).result().profiles().get(0).answer()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sentinel,true", "patroni,true", "builtin,false", "external,false"})
+  void timeoutsThatAToolsFileMayDecideDoNotSeparatePlans(String manager, boolean expectedEqual)
+      throws IOException {
+    String template =
+        """
+        {"database": {"configuration": "production"}, "failover": {"manager": "%s",
+         "detection_timeout": "%ds", "deadline": "%<d0s", "settle_time": "%<d5s"}}
+        """;
+    JsonNode before = Json.getMapper().readTree(template.formatted(manager, 3));
+    JsonNode after = Json.getMapper().readTree(template.formatted(manager, 4));
+
+    assertThat(computeStatedPlanDigest(before).equals(computeStatedPlanDigest(after)))
+        .isEqualTo(expectedEqual);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,NOT_YET", "2,YES"})
+  void onlyStatedServerSettingsSeparatePlans(int value, Answer expected) throws IOException {
+    String type = "database.type=mysql";
+    String setting = "database.settings.innodb_io_capacity=";
+    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
+    second.planTrial("tuned", ZERO_LOSS, type, setting + 1).addAttempts(CLEAN);
+    third.resolver =
+        settings ->
+            new ReplicationResolver.Resolution(
+                settings.replication().withObserved(3, 0, null, AckPoint.FSYNC),
+                null,
+                null,
+                new ServerSizes(1 << 28, 0),
+                List.of());
+    third.planTrial("tuned", ZERO_LOSS, type, setting + value).addAttempts(SyntheticAttempt.LOSS);
+    poolCampaigns(second, third);
+
+    assertThat(pool.buildReport(0.96).result().profiles().get(0).answer()).isEqualTo(expected);
+  }
+
+  @Test
+  void namesTheVariantWhoseFindingRulesOutAYes() throws IOException {
+    second.setServer("2.0", "on");
+    second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    first.planTrial("safe", ZERO_LOSS).addAttempts(SyntheticAttempt.AGENT_LOST_AFTER_LOSS);
+
+    assertThat(poolCampaigns(first, second).result().describeProfiles().get(1).describeAnswer())
+        .contains("A finding of variant 1 may have hit these servers", "omit");
+  }
+
+  @Test
+  void namesEachNightsTrialUniquelyInJUnit() throws IOException {
+    second.planTrial("safe", ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS);
+
+    assertThat(ReportFormat.JUNIT.renderReport(poolCampaigns(first, second)))
+        .contains(
+            "name=\"trial-1 of night-1\"><system-out", "name=\"trial-1 of night-2\"><failure");
+  }
+
+  @Test
+  void lossCountsAgainstTheSameServersIfTheirReplicationIsLaterStated() throws IOException {
+    String type = "database.type=mysql";
+    String files = "database.configuration=production";
+    String fallback = "replication.fallback_timeout=10s";
+    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
+    second
+        .planTrial(
+            "files", ZERO_LOSS, type, files, fallback, "replication.requested.mode=semi-sync")
+        .addAttempts(SyntheticAttempt.LOSS);
+    third.planTrial("files", ZERO_LOSS, type, files, fallback).addAttempts(CLEAN);
+    poolCampaigns(second, third);
+
+    assertThat(pool.buildReport(0.96).result().profiles())
+        .extracting(ProfileAnswer::answer)
+        .containsExactly(Answer.NO, Answer.NOT_YET);
   }
 
   @Test

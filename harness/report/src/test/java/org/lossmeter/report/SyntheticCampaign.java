@@ -22,6 +22,7 @@ import org.lossmeter.report.diagnosis.AckHistory;
 import org.lossmeter.report.diagnosis.RoundFacts;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -37,6 +38,9 @@ final class SyntheticCampaign {
 
   /** The planted writes of each attempt, unless {@link #plantLosses} is set. */
   final IdentitySet planted = new IdentitySet();
+
+  /** What the planning of later trials observes on the servers. */
+  ReplicationResolver resolver = ReplicationResolver.NONE;
 
   private final CampaignBuilder builder;
   private final int day;
@@ -71,7 +75,7 @@ final class SyntheticCampaign {
                 "load.workers=2",
                 "load.rate=60000"));
     allOverrides.addAll(List.of(overrides));
-    settings = SettingsLoader.load(null, allOverrides, 8);
+    settings = SettingsLoader.load(null, allOverrides, 8, resolver);
     builder.addTrial("trial-" + trialCount, profile, expectation, settings);
     return this;
   }

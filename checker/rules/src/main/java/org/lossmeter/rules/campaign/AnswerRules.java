@@ -72,7 +72,19 @@ public record AnswerRules(
     return profile.isUnderTest()
         && !runsAsync(profile)
         && (profile.servers() == null || profile.servers().listUnknownSettings().isEmpty())
-        && listFindings(profile).stream().noneMatch(finding -> PERMANENT.contains(finding.kind()));
+        && !hasPermanentFinding(listFindings(profile));
+  }
+
+  /** Returns the other variants whose findings rule out a yes for {@code profile}. */
+  public List<ProfileSummary> listBlockingVariants(ProfileSummary profile) {
+    return profiles.stream()
+        .filter(other -> !other.equals(profile) && other.isUnderTest())
+        .filter(other -> mayShareFault(profile, other) && hasPermanentFinding(other.findings()))
+        .toList();
+  }
+
+  private static boolean hasPermanentFinding(List<ProfileFinding> findings) {
+    return findings.stream().anyMatch(finding -> PERMANENT.contains(finding.kind()));
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public final class Pooling {
   /** Groups {@code trials} whose settings are all stated, and none observed. */
   public static List<ProfileSummary> groupProfiles(
       List<TrialSummary> trials, Function<String, String> sharedSettings) {
-    return groupProfiles(trials, sharedSettings, sharedSettings);
+    return groupProfiles(trials, sharedSettings, sharedSettings.andThen(List::of));
   }
 
   /**
@@ -73,13 +74,13 @@ public final class Pooling {
    *
    * @param sharedSettings maps a settings digest to a value that is equal for settings that differ
    *     only in the fault
-   * @param statedSettings the same, but also equal if they differ in what was observed on the
-   *     servers. Such settings form variants of one plan
+   * @param statedSettings maps it to at least one value, of which settings also share one if they
+   *     differ in what was observed on the servers. Such settings form variants of one plan
    */
   public static List<ProfileSummary> groupProfiles(
       List<TrialSummary> trials,
       Function<String, String> sharedSettings,
-      Function<String, String> statedSettings) {
+      Function<String, List<String>> statedSettings) {
     List<List<TrialSummary>> plans =
         Lists.groupBy(
                 trials,
@@ -93,14 +94,17 @@ public final class Pooling {
             .boxed()
             .flatMap(
                 planIndex ->
-                    splitByPlan(plans.get(planIndex), sharedSettings)
+                    splitByPlan(plans.get(planIndex), sharedSettings.andThen(List::of))
                         .flatMap(planned -> splitByEnvironment(planned, planIndex)))
             .toList();
     List<ProfileSummary> profiles = new ArrayList<>();
     for (List<Variant> sameName :
         Lists.groupBy(variants, variant -> variant.trials().get(0).profile()).values()) {
       for (int index = 0; index < sameName.size(); index++) {
-        profiles.add(createProfile(sameName.get(index), sameName.size() == 1 ? null : index + 1));
+        Variant variant = sameName.get(index);
+        profiles.add(
+            createProfile(
+                variant, plans.get(variant.planIndex()), sameName.size() == 1 ? null : index + 1));
       }
     }
     return profiles;
@@ -111,19 +115,20 @@ public final class Pooling {
    * plan. Campaigns that have any of them in common share that plan.
    */
   private static Stream<List<TrialSummary>> splitByPlan(
-      List<TrialSummary> profile, Function<String, String> sharedSettings) {
-    Function<TrialSummary, String> toSettings =
+      List<TrialSummary> profile, Function<String, List<String>> sharedSettings) {
+    Function<TrialSummary, List<String>> toSettings =
         sharedSettings.compose(TrialSummary::settingsDigest);
     Map<String, Set<String>> plans = new HashMap<>();
     for (List<TrialSummary> campaign : Lists.groupBy(profile, TrialSummary::campaignId).values()) {
       Set<String> plan = new HashSet<>();
       campaign.stream()
           .map(toSettings)
+          .flatMap(List::stream)
           .forEach(settings -> plan.addAll(plans.getOrDefault(settings, Set.of(settings))));
       plan.forEach(settings -> plans.put(settings, plan));
     }
     return Lists.groupBy(
-        profile, trial -> Objects.requireNonNull(plans.get(toSettings.apply(trial))))
+        profile, trial -> Objects.requireNonNull(plans.get(toSettings.apply(trial).get(0))))
         .values()
         .stream();
   }
@@ -166,11 +171,21 @@ public final class Pooling {
         new Environment(attempt.buildVersion(), servers, unplannedSettings, campaignId));
   }
 
-  /** Returns the other variants' attempts whose uncovered rounds may belong to {@code key}. */
-  private static List<AttemptSummary> listSharedAttempts(Variant variant, RowKey key) {
+  /**
+   * Returns the other variants' attempts whose uncovered rounds may belong to {@code key}. Other
+   * observed settings resolve a fault to other steps, so those trials match by the fault's type.
+   */
+  private static List<AttemptSummary> listSharedAttempts(
+      Variant variant, List<TrialSummary> plan, RowKey key) {
+    Set<String> plannedDigests =
+        variant.planned().stream().map(TrialSummary::settingsDigest).collect(Collectors.toSet());
     List<AttemptSummary> shared =
-        variant.planned().stream()
-            .filter(trial -> trial.settingsDigest().equals(key.settingsDigest()))
+        plan.stream()
+            .filter(
+                trial ->
+                    plannedDigests.contains(trial.settingsDigest())
+                        ? trial.settingsDigest().equals(key.settingsDigest())
+                        : trial.fault().equals(key.fault()))
             .flatMap(trial -> trial.attempts().stream())
             .filter(attempt -> attempt.evidence().rounds().uncovered() > 0)
             .filter(
@@ -182,7 +197,8 @@ public final class Pooling {
   }
 
   /** Every fault that the variant's campaigns planned has a row, even if it has no attempt. */
-  private static ProfileSummary createProfile(Variant variant, @Nullable Integer number) {
+  private static ProfileSummary createProfile(
+      Variant variant, List<TrialSummary> plan, @Nullable Integer number) {
     List<TrialSummary> trials = variant.trials();
     Set<String> campaignIds = TrialSummary.listCampaignIds(trials);
     Map<RowKey, List<TrialSummary>> groups = new LinkedHashMap<>();
@@ -198,7 +214,8 @@ public final class Pooling {
     }
     List<CampaignRow> rows = new ArrayList<>();
     groups.forEach(
-        (key, group) -> rows.add(RowRules.createRow(key, group, listSharedAttempts(variant, key))));
+        (key, group) ->
+            rows.add(RowRules.createRow(key, group, listSharedAttempts(variant, plan, key))));
     ServerSummary servers = variant.environment().servers();
     return ProfileSummary.of(
         rows,

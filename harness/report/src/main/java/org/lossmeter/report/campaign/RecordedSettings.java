@@ -46,6 +46,10 @@ public final class RecordedSettings {
       Pattern.compile(
           "failover\\.(promotion|apply_backlog|require_quorum|restart_as_primary|toggle_semi_sync)");
 
+  /** The managers that have no file from which {@code failover.detection_timeout} is read. */
+  private static final Set<String> MANAGERS_WITHOUT_FILES =
+      Set.of(ManagerType.BUILTIN.name(), ManagerType.EXTERNAL.name());
+
   private RecordedSettings() {}
 
   /** Returns the digest under which attempts are pooled: that of all settings except the seed. */
@@ -73,22 +77,47 @@ public final class RecordedSettings {
   }
 
   /**
-   * Like {@link #computePlanDigest}, without the observed replication and the load's defaults that
-   * follow from it. If the nodes differ, those depend on {@code fault.count} or on the primary.
+   * Like {@link #computePlanDigest}, without what the planning observed on the servers and the
+   * defaults that follow from it. Those depend on {@code fault.count} or on the primary if the
+   * nodes differ, and are stale if the servers change during the campaign.
    */
   public static String computeStatedPlanDigest(JsonNode settings) {
-    JsonNode database = settings.path("database");
-    if (!database.hasNonNull("configuration") && !database.hasNonNull("cluster")) {
+    JsonNode copy = settings.deepCopy();
+    if (!(copy instanceof ObjectNode stated && copy.path("database") instanceof ObjectNode database)
+        || !hasInspectedServers(database)) {
       return computePlanDigest(settings);
     }
-    ObjectNode stated = settings.deepCopy();
+    database.remove(List.of("sizes", "unread_files"));
     if (settings.at("/replication/requested") instanceof ObjectNode requested) {
       stated.set("replication", requested);
     }
     if (stated.path("load") instanceof ObjectNode load) {
       load.remove(List.of("writes_per_commit", "client_skew"));
     }
+    if (database.hasNonNull("configuration")
+        && stated.path("failover") instanceof ObjectNode failover
+        && !MANAGERS_WITHOUT_FILES.contains(failover.path("manager").asText())) {
+      failover.remove(List.of("detection_timeout", "deadline", "settle_time"));
+    }
     return computePlanDigest(stated);
+  }
+
+  /**
+   * Returns the {@link #computeStatedPlanDigest} of {@code settings}, and that of settings which
+   * state the replication that the servers already perform.
+   */
+  public static List<String> listStatedPlanDigests(JsonNode settings) {
+    JsonNode restated = settings.deepCopy();
+    if (restated.path("replication") instanceof ObjectNode replication) {
+      replication.remove("requested");
+    }
+    return List.of(computeStatedPlanDigest(settings), computeStatedPlanDigest(restated));
+  }
+
+  private static boolean hasInspectedServers(JsonNode database) {
+    return database.hasNonNull("configuration")
+        || database.hasNonNull("cluster")
+        || !database.path("settings").isEmpty();
   }
 
   public static String computeDigestWithoutFault(JsonNode settings) {

@@ -179,7 +179,9 @@ record AnswerText(ProfileView view) {
       return "Its primary waits for no replica, which rules out a yes.";
     }
     if (!rules.canReachYes(profile)) {
-      return "The findings rule out a yes, and further nights do not change that.";
+      return Phrases.joinSentences(
+          "The findings rule out a yes, and further nights do not change that.",
+          describeBlockingVariants(rules.listBlockingVariants(profile)));
     }
     return Phrases.joinSentences(
         rules.listFindings(profile).isEmpty()
@@ -190,6 +192,18 @@ record AnswerText(ProfileView view) {
             : "",
         profile.hasLegacyFormat() ? "Format 1 recordings never support a yes." : "",
         describeForecast());
+  }
+
+  private static String describeBlockingVariants(List<ProfileSummary> variants) {
+    return variants.isEmpty()
+        ? ""
+        : variants.stream()
+            .map(variant -> "variant " + variant.variant())
+            .collect(
+                Collectors.joining(
+                    " and of ",
+                    "A finding of ",
+                    " may have hit these servers; if you have repaired them since, omit the earlier nights from the report."));
   }
 
   private String describeForecast() {

@@ -46,11 +46,11 @@ public final class ProfileView {
   public static List<ProfileView> createViews(
       List<TrialSummary> trials, Map<String, JsonNode> settingsByDigest, double targetBound) {
     Map<String, String> sharedSettings = new HashMap<>();
-    Map<String, String> statedSettings = new HashMap<>();
+    Map<String, List<String>> statedSettings = new HashMap<>();
     settingsByDigest.forEach(
         (digest, settings) -> {
           sharedSettings.put(digest, RecordedSettings.computePlanDigest(settings));
-          statedSettings.put(digest, RecordedSettings.computeStatedPlanDigest(settings));
+          statedSettings.put(digest, RecordedSettings.listStatedPlanDigests(settings));
         });
     List<ProfileSummary> profiles =
         new FaultLabels(settingsByDigest)
@@ -58,7 +58,7 @@ public final class ProfileView {
                 Pooling.groupProfiles(
                     trials,
                     digest -> sharedSettings.getOrDefault(digest, digest),
-                    digest -> statedSettings.getOrDefault(digest, digest)));
+                    digest -> statedSettings.getOrDefault(digest, List.of(digest))));
     AnswerRules rules =
         new AnswerRules(
             profiles,
