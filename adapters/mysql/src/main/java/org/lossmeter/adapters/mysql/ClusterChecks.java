@@ -6,10 +6,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.configuration.DirectReplication;
@@ -20,6 +23,7 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.Role;
 
@@ -31,6 +35,7 @@ final class ClusterChecks implements AutoCloseable {
   private final Flavor flavor;
   private final SqlSessionPool pool;
   private final FallbackMonitor fallbackMonitor;
+  private final AtomicReference<@Nullable List<String>> disabledFlags = new AtomicReference<>();
 
   ClusterChecks(AdapterContext context, Flavor flavor, SqlConnector connector) {
     this(context, flavor, connector, new SqlSessionPool(connector, MysqlErrors::isPermanent));
@@ -100,8 +105,15 @@ final class ClusterChecks implements AutoCloseable {
 
   ServerObservation describeServer(String node) throws IOException {
     ServerVariables variables = queryVariables(node);
+    if (isAttached()) {
+      List<String> flags = findDisabledFlags(node);
+      for (String flag : flags) {
+        variables = variables.withValue(flag, "OFF");
+      }
+      return variables.describeServer(node, flavor, flags);
+    }
     SettingsOptions options = new SettingsOptions(plan.settings(), flavor);
-    if (!isAttached() && options.usesReplicaSet()) {
+    if (options.usesReplicaSet()) {
       // These follow each term's replica set, which is no change of the configuration.
       for (String name : List.of(ServerVariables.REPLICA_ENABLED, ServerVariables.WAIT_COUNT)) {
         Optional<String> configured =
@@ -111,7 +123,21 @@ final class ClusterChecks implements AutoCloseable {
         }
       }
     }
-    return variables.describeServer(node, flavor, !isAttached());
+    return variables.describeServer(node, flavor, ServerVariables.SEMI_SYNC_FLAGS);
+  }
+
+  /**
+   * An attached node's semi-sync flags may follow its role, so only those count that were off on
+   * every node at the first call.
+   */
+  private List<String> findDisabledFlags(String node) throws IOException {
+    if (plan.settings().replication().mode() != ReplicationMode.ASYNC) {
+      return List.of();
+    }
+    if (disabledFlags.get() == null) {
+      disabledFlags.compareAndSet(null, queryRules(node).listDisabledFlags());
+    }
+    return Objects.requireNonNull(disabledFlags.get());
   }
 
   /** Waits for a running applier, but never starts a stopped one on the failover tool's behalf. */

@@ -88,6 +88,13 @@ record SemiSyncRules(Map<String, ServerVariables> nodes, List<String> primaries)
         : 0;
   }
 
+  /** Returns the semi-sync flags that no node has, so that no choice of primary waits. */
+  List<String> listDisabledFlags() {
+    return ServerVariables.SEMI_SYNC_FLAGS.stream()
+        .filter(flag -> nodes.values().stream().noneMatch(variables -> variables.isEnabled(flag)))
+        .toList();
+  }
+
   long countConfirmingReplicas(String primary) {
     return nodes.keySet().stream()
         .filter(node -> !node.equals(primary) && isConfirming(node))

@@ -21,6 +21,8 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
   static final String SOURCE_ENABLED = "rpl_semi_sync_source_enabled";
   static final String REPLICA_ENABLED = "rpl_semi_sync_replica_enabled";
 
+  static final List<String> SEMI_SYNC_FLAGS = List.of(SOURCE_ENABLED, REPLICA_ENABLED);
+
   static final String TIMEOUT = "rpl_semi_sync_source_timeout";
   static final String WAIT_NO_REPLICA = "rpl_semi_sync_source_wait_no_replica";
   static final String WAIT_COUNT = "rpl_semi_sync_source_wait_for_replica_count";
@@ -140,14 +142,10 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
         : "the plug-in of " + name + " is not loaded";
   }
 
-  /**
-   * {@code withFlags} adds the semi-sync flags, which on an attached node may depend on its role.
-   */
-  ServerObservation describeServer(String node, Flavor flavor, boolean withFlags) {
+  /** {@code flags} names the semi-sync flags to add. */
+  ServerObservation describeServer(String node, Flavor flavor, List<String> flags) {
     SortedMap<String, String> settings = new TreeMap<>();
-    Stream.concat(
-            REPORTED_NAMES.stream(),
-            withFlags ? Stream.of(SOURCE_ENABLED, REPLICA_ENABLED) : Stream.empty())
+    Stream.concat(REPORTED_NAMES.stream(), flags.stream())
         .filter(this::hasVariable)
         .forEach(name -> settings.put(flavor.translateName(name), getText(name)));
     return new ServerObservation(node, getText("version"), settings);

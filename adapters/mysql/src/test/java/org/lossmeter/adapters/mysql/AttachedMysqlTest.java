@@ -14,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -140,6 +141,39 @@ class AttachedMysqlTest {
     } else {
       checkMysqlVariants();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void reportsOnlyASemiSyncFlagThatIsOffOnEveryNode(String type, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, type);
+    Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
+    String flag = flavor.translateName(ServerVariables.SOURCE_ENABLED);
+    for (String node : List.of(NODE_1, NODE_2, NODE_3)) {
+      executeStatements(
+          node,
+          "SET GLOBAL " + flag + " = OFF",
+          "SET GLOBAL " + flavor.translateName(ServerVariables.WAIT_NO_REPLICA) + " = OFF");
+    }
+    executeStatements(NODE_2, "SET GLOBAL " + flag + " = ON");
+    MysqlStatements.runWithRetries(this::attachAsyncCluster);
+    assertThat(attachAsyncCluster().describeServer(NODE_1).settings()).doesNotContainKey(flag);
+
+    executeStatements(NODE_2, "SET GLOBAL " + flag + " = OFF");
+    ClusterObserver admin = attachAsyncCluster();
+    Map<String, String> settings = admin.describeServer(NODE_1).settings();
+    assertThat(settings)
+        .containsEntry(flag, "OFF")
+        .doesNotContainKey(flavor.translateName(ServerVariables.REPLICA_ENABLED));
+
+    // A failover tool may enable the flag at a promotion, which is no change of the servers.
+    executeStatements(NODE_2, "SET GLOBAL " + flag + " = ON");
+    assertThat(admin.describeServer(NODE_2).settings()).isEqualTo(settings);
+  }
+
+  private ClusterObserver attachAsyncCluster() throws IOException {
+    return cluster.attachCluster(getLogin(), "replication.mode=async");
   }
 
   private void checkRequiredPrimaryKey(String variable) throws IOException {
