@@ -23,6 +23,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
+import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.coordinator.campaign.UnpublishedCampaign;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
@@ -80,7 +81,8 @@ final class ReportCommand implements Callable<Integer> {
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
     List<CampaignCopy> copies = new ArrayList<>();
     List<Path> unpublishedDirectories = new ArrayList<>();
-    for (Path directory : campaignDirectories) {
+    List<Path> directories = listDirectories();
+    for (Path directory : directories) {
       if (UnpublishedCampaign.matchesDirectory(directory)) {
         unpublishedDirectories.add(directory);
         continue;
@@ -108,7 +110,7 @@ final class ReportCommand implements Callable<Integer> {
       pool.markAllTrialsPending();
     }
     for (CampaignCopy copy : copies) {
-      List<String> problems = BackupCheck.listProblems(campaignDirectories, copy.result().trials());
+      List<String> problems = BackupCheck.listProblems(directories, copy.result().trials());
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(copy.directory(), problems);
       }
@@ -126,6 +128,19 @@ final class ReportCommand implements Callable<Integer> {
       System.err.println("Report: " + outputDirectory.resolve(ReportFormat.HTML.getFileName()));
     }
     return VerdictExitCode.of(report.result().verdict());
+  }
+
+  /** Omits a file system's {@code lost+found}, which a glob over its root directory matches. */
+  private List<Path> listDirectories() {
+    List<Path> directories =
+        campaignDirectories.stream()
+            .filter(
+                directory ->
+                    !directory.endsWith("lost+found")
+                        || Files.exists(directory.resolve(OutputLock.FILE_NAME))
+                        || Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON)))
+            .toList();
+    return directories.isEmpty() ? campaignDirectories : directories;
   }
 
   private double parseBound() {
