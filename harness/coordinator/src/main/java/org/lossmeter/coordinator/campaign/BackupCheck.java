@@ -6,9 +6,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.lossmeter.control.CampaignMarker;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.TrialFiles;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialSummary;
 
 /** Detects copies of a campaign that predate a finding in the {@link StateDirectory}. */
@@ -30,7 +34,7 @@ public final class BackupCheck {
         known.listOmitted(TrialSummary.listAttempts(trials));
     for (Path campaignDirectory : campaignDirectories) {
       if (!omitted.isEmpty()) {
-        removeStoredFindings(campaignDirectory, omitted);
+        removeStoredFindings(campaignDirectory, known, omitted);
       }
     }
     List<String> problems = new ArrayList<>();
@@ -48,22 +52,45 @@ public final class BackupCheck {
 
   /** A running campaign's files, and a killed one's, may be newer than its result or marker. */
   private static void removeStoredFindings(
-      Path campaignDirectory, Map<String, CampaignMarker.Finding> omitted) throws IOException {
+      Path campaignDirectory, KnownFindings known, Map<String, CampaignMarker.Finding> omitted)
+      throws IOException {
     for (Path directory : AttemptKey.listDirectories(campaignDirectory)) {
-      String attemptId = AttemptInfo.readFrom(directory).map(AttemptInfo::attemptId).orElse("");
-      CampaignMarker.Finding finding = omitted.get(attemptId);
-      if (finding != null && hasRevision(new AttemptDirectory(directory), finding.revision())) {
-        omitted.remove(attemptId);
+      AttemptInfo info = AttemptInfo.readFrom(directory).orElse(null);
+      if (info != null
+          && omitted.containsKey(info.attemptId())
+          && hasFinding(campaignDirectory, new AttemptDirectory(directory), info, known)) {
+        omitted.remove(info.attemptId());
       }
     }
   }
 
   /** The findings are deleted after the recording has arrived, so they are read first. */
-  private static boolean hasRevision(AttemptDirectory directory, long revision) throws IOException {
+  private static boolean hasFinding(
+      Path campaignDirectory, AttemptDirectory directory, AttemptInfo info, KnownFindings known)
+      throws IOException {
+    long expectedRevision =
+        Objects.requireNonNull(known.getFindings().get(info.attemptId())).revision();
     try {
-      return directory.readFindingsRevision() >= revision || directory.hasCommittedRecording();
+      long revision = directory.readFindingsRevision();
+      // An abort adds a finding without a revision, so an equal revision proves nothing.
+      return revision > expectedRevision
+          || directory.hasCommittedRecording()
+          || (revision == expectedRevision
+              && !known
+                  .listOmitted(summarizeFiles(campaignDirectory, directory, info))
+                  .containsKey(info.attemptId()));
     } catch (IOException | UncheckedIOException deleted) {
       return directory.hasCommittedRecording();
     }
+  }
+
+  private static List<AttemptSummary> summarizeFiles(
+      Path campaignDirectory, AttemptDirectory directory, AttemptInfo info) throws IOException {
+    AttemptSummary findings =
+        AttemptReader.summarizeUnrecorded(
+            campaignDirectory, directory.path(), directory.analyzeFindings(info));
+    return TrialFiles.hasOutcome(directory.path())
+        ? List.of(findings, AttemptReader.readSummary(campaignDirectory, directory.path()))
+        : List.of(findings);
   }
 }

@@ -20,6 +20,7 @@ import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.CampaignMarkerStore;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Runs the nightly command several times on the same agents. */
@@ -146,6 +147,35 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     fixture.startCampaign("tuesday", "--resume", "--deadline=1s").awaitExit(5);
     assertThat(fixture.runCommand(5, report)).contains("Profile safe: yes");
+  }
+
+  @Test
+  void lostAndFoundDirectoryIsNotPooled() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanNight("monday");
+    Files.createDirectory(directory.resolve("lost+found"));
+    String[] report = {"report", "lost+found", "monday", "--bound=96%"};
+
+    assertThat(fixture.runCommand(0, report)).contains("Profile safe: yes");
+    Files.createFile(directory.resolve("lost+found/#12"));
+    assertThat(fixture.runCommand(0, report)).contains("Profile safe: yes");
+    assertThat(fixture.runCommand(2, "report", "lost+found")).contains("campaign.json");
+  }
+
+  @Test
+  void backupFromBeforeAnUnresolvedAbortIsRefused() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess night = startNight("night");
+    SimulatedController controller = awaitNextController();
+    copyDirectory("night", "backup");
+    controller.beginFault();
+    controller.abortAttempt(InvalidityRules.describeFailedRead("the read timed out"));
+    night.awaitExit(5);
+
+    assertThat(fixture.runCommand(4, "verify", "backup")).contains("lacks that evidence");
+    assertThat(fixture.runCommand(4, "report", "backup")).contains("lacks that evidence");
+    fixture.runCommand(5, "report", "backup", "night");
+    fixture.runCommand(0, "verify", "night");
   }
 
   @Test
