@@ -14,6 +14,9 @@ a replica's connection from the Sentinel's, so the other schedules cannot run as
 names `sentinel-quorum`, which runs them. That covers a link fault that lasts from one failover to a step that may cause another, and a
 fault of the Sentinel's link to what may be the new primary.
 
+An independent tester (a model) of this fix timed the second kill with `trigger: promotion`, which passed the check and gave `zero_loss` for a loss
+of 2,530. Triggers and offsets now count as waits; three cases of `triggerOfAStepCanFollowTheFailover` failed without that.
+
 **Rejected.** Repointing the replicas at once: a cut-off replica can catch up before that. Refusing every link fault that outlasts a failover:
 presets have them, and without a second failover the route changes no count.
 

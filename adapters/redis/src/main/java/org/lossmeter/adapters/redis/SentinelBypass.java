@@ -53,8 +53,12 @@ final class SentinelBypass {
     } else if (step.hasImpact(Impact.EXIT)) {
       exitedProcesses.addAll(binding.resolveTargets(step));
     } else if (step.action() == Action.WAIT && !step.awaitsCondition() && duration != null) {
-      elapsedTime = elapsedTime.plus(duration);
+      recordDelay(duration);
     }
+  }
+
+  void recordDelay(Duration delay) {
+    elapsedTime = elapsedTime.plus(delay);
     linkFaults.removeIf(fault -> fault.end != null && fault.end.compareTo(elapsedTime) <= 0);
   }
 

@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.Trigger;
 
 /**
  * Refuses the link faults that would miss under a started Sentinel. It points the replicas at its
@@ -39,6 +41,15 @@ final class SentinelFaults {
     Duration failureDuration = Duration.ZERO;
     SentinelBypass bypass = new SentinelBypass(binding);
     for (FaultStep step : steps) {
+      // After the primary's failure, every trigger but ack awaits the Sentinel's reaction.
+      if (step.trigger() == Trigger.PROMOTION
+          || (primaryFailed && step.trigger() != null && step.trigger() != Trigger.ACK)) {
+        primaryFailed = true;
+        failureDuration = detectionTimeout;
+      }
+      Duration offset = Objects.requireNonNullElse(step.offset(), Duration.ZERO);
+      failureDuration = primaryFailed ? failureDuration.plus(offset) : failureDuration;
+      bypass.recordDelay(offset);
       if (failureDuration.compareTo(detectionTimeout) >= 0
           && affectsLink(binding, step, database, database)) {
         throw new UsageException(

@@ -89,6 +89,33 @@ class SentinelFaultsTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1m | trigger: promotion | true",
+        "1m | trigger: election, offset: 10s | true",
+        "1m | trigger: caught-up | true",
+        "5s | trigger: promotion, offset: 5s | false",
+        "1m | trigger: ack | false"
+      })
+  void triggerOfAStepCanFollowTheFailover(String linkDuration, String trigger, boolean refused) {
+    String steps =
+        """
+        fault.steps=[{action: link-stall, target: replica-1, peers: databases, duration: %s},
+          {name: fault, action: signal, signal: kill, target: primary},
+          {action: signal, signal: kill, target: current-primary, %s}]
+        """
+            .formatted(linkDuration, trigger);
+    TrialSettings settings =
+        SettingsLoader.load(
+            null, List.of("database.type=redis", "failover.manager=sentinel", steps), 2);
+
+    Throwable refusal = catchThrowable(() -> SentinelFaults.validateSteps(settings));
+
+    assertThat(refusal instanceof UsageException).isEqualTo(refused);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"power-cut", "disk-stall", "disk-full"})
   void refusesDiskActionOnASentinel(String action) {
     TrialSettings settings =
