@@ -5,4 +5,9 @@ public final class MysqlAdapter extends MysqlFamilyAdapter {
   public MysqlAdapter() {
     super(new MysqlFlavor());
   }
+
+  @Override
+  public boolean mayAcknowledgeCancelledCommit() {
+    return false;
+  }
 }

@@ -17,6 +17,9 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.LoadRules;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TimeoutAction;
+import org.lossmeter.settings.TrialSettings;
 
 /** Records the load just before each injection of a fault that has an external step. */
 final class ExternalWindows {
@@ -103,12 +106,23 @@ final class ExternalWindows {
     long effectMillis = findEffectMillis(step);
     LoadInterval window = findWindow(samples, effectMillis, LoadRules.STEP_WINDOW_MILLIS);
     long waitStartMillis = unconfirmedCommits.findWaitStartMillis(effectMillis);
-    if (hasAcks(window) || waitStartMillis == effectMillis) {
+    if (hasAcks(window)
+        || waitStartMillis == effectMillis
+        || isCancelDue(effectMillis - waitStartMillis)) {
       return window;
     }
     LoadInterval beforeWait =
         findWindow(periodicSamples, waitStartMillis, LoadRules.STEP_WINDOW_MILLIS);
     return hasAcks(beforeWait) ? beforeWait : window;
+  }
+
+  /** A cancel can acknowledge a waiting commit, so a longer wait is no evidence of load. */
+  private boolean isCancelDue(long waitMillis) {
+    TrialSettings settings = context.plan().settings();
+    LoadSettings load = settings.load();
+    return settings.database().resolveType().mayAcknowledgeCancelledCommit()
+        && load.onTimeout() != TimeoutAction.CLOSE
+        && waitMillis > load.timeout().toMillis() + LoadRules.MAX_IDLE_MILLIS;
   }
 
   private static boolean hasAcks(LoadInterval interval) {

@@ -112,6 +112,36 @@ class ExternalWindowTest {
         .isEqualTo(expectedIdle);
   }
 
+  /** A cancel can acknowledge a waiting commit, so a longer wait shows that none arrived. */
+  @ParameterizedTest
+  @CsvSource({
+    "postgresql, seed=1, true",
+    "postgresql, load.on_timeout=cancel, true",
+    "postgresql, load.on_timeout=close, false",
+    "redis, seed=1, false"
+  })
+  void waitBeyondTheClientsTimeoutShowsNoLoadIfTheyCancel(
+      String type, String override, boolean expectedIdle) {
+    assertThat(isIdleAfterALongWait("database.type=" + type, override)).isEqualTo(expectedIdle);
+  }
+
+  private static boolean isIdleAfterALongWait(String databaseOverride, String otherOverride) {
+    FakeTrial trial =
+        new FakeTrial(
+            databaseOverride,
+            otherOverride,
+            "load.timeout=2s",
+            "fault.steps=[{action: external, hook: stop, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: external, hook: kill, target: primary}]");
+    trial.runAt(20_000, () -> trial.cluster.removeNode("database-2"));
+    trial.runAt(20_000, () -> trial.worker.capacity = 0);
+    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    trial.runAt(25_250, () -> trial.cluster.removeNode("database-1"));
+    trial.electAt(28_500, "database-3", 2);
+
+    LoadInterval window = trial.runRound().stepWindows().get("fault");
+    return window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS;
+  }
+
   /** The Sentinel becomes unreachable during the hook, or reports an election since before it. */
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 4000", "true, 0", "true, 4000"})

@@ -270,6 +270,25 @@ class IdlePrimaryTest {
     KnownIssue.expectFailure("client-stall-behind-waiting-commit", () -> assertThat(idle).isTrue());
   }
 
+  /** With load, the cancels would have acknowledged commits from 12 s on. */
+  @Test
+  void recordsAnIdlePrimaryWhoseClientsCancelsDoNotArrive() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=postgresql",
+            "load.on_timeout=cancel",
+            "load.timeout=2s",
+            "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 5s}, %s]"
+                .formatted(FakeTrial.KILL));
+    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.runAt(10_000, () -> trial.worker.capacity = 0);
+
+    boolean idle = isIdleAtFault(trial);
+
+    KnownIssue.expectFailure(
+        "stalled-cancel-behind-waiting-commit", () -> assertThat(idle).isTrue());
+  }
+
   private static FakeTrial createLateFallback(String manager) {
     FakeTrial trial = createPartition("semi-sync", manager);
     trial.cluster.unconfirmedCommit = OptionalLong.of(1);

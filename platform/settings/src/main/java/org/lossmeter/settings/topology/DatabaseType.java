@@ -62,6 +62,11 @@ public interface DatabaseType {
     return false;
   }
 
+  /** Returns true if a commit that waits for a replica may succeed when its client cancels it. */
+  default boolean mayAcknowledgeCancelledCommit() {
+    return hasTransactions();
+  }
+
   /** Returns the fixed {@code load.rate} above which appends are batched by default. */
   default long getMaxUnbatchedRate(ReplicationSettings replication) {
     return Long.MAX_VALUE;

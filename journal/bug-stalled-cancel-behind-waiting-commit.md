@@ -1,0 +1,16 @@
+# A waiting commit stood for load, although the clients' cancels no longer arrived
+
+**Found by** an independent tester (a model) of [the fix for stopped replicas](bug-stopped-replicas-idle-later-step.md).
+
+**Symptom.** PostgreSQL's replicas were killed, a proxy then held the clients' requests, and the primary was killed 7 s later: `zero_loss`. With load, the
+clients' cancels acknowledged 6 writes that were lost. That fix introduced this for `external` steps. lossmeter's own steps already had it.
+
+**Cause.** No ack is expected while a commit waits for a replica. On PostgreSQL and MariaDB, a cancel gives one after `load.timeout`.
+
+**Fix, in part.** Before a step of a fault with hooks, a wait that outlasts `load.timeout` is no evidence of load if the clients cancel, except on MySQL, where that is no ack.
+Two cases of `ExternalWindowTest.waitBeyondTheClientsTimeoutShowsNoLoadIfTheyCancel` failed without it.
+
+**Cost.** None for a round whose cancels arrive, because it has acks.
+
+**What remains** (`stalled-cancel-behind-waiting-commit`). `IdlePrimaryWatch` accepts any wait in a fault without hooks. It could require an ack after
+`load.timeout` where a cancel gives one. That was not tried, for lack of time to test it against routers and partitions that drop the cancels.
