@@ -269,6 +269,37 @@ class DiagnosisTest {
     assertThat(findMechanisms()).isEqualTo(expected);
   }
 
+  /** The acks stop at 10 s, and the five lost ones arrive at 14 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "both, 2s, 0, true, true, cancelled_commit",
+    "both, 10s, 1, false, true, cancelled_commit",
+    "both, 10s, 0, true, true, ''",
+    "both, 2s, 0, false, true, ''",
+    "both, 2s, 1, true, false, ''",
+    "close, 2s, 0, true, true, ''"
+  })
+  void attributesACommitGroupToItsCancelledLeader(
+      String timeoutAction,
+      String timeout,
+      String ackAfterCancelCount,
+      boolean linksStalled,
+      boolean groupsWait,
+      String expected) {
+    failOver(10_000, "first");
+    addPossibleCause(LossMechanism.CANCELLED_COMMIT);
+    if (groupsWait) {
+      addPossibleCause(LossMechanism.CANCELLED_GROUP);
+    }
+    if (linksStalled) {
+      addStep("link-stall", OLD, NEW, OTHER);
+    }
+    addAcks(OLD, 14_000, 14_010, "after_cancel", ackAfterCancelCount);
+
+    assertThat(findMechanisms("load.on_timeout=" + timeoutAction, "load.timeout=" + timeout))
+        .isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({"semi-sync,backlog_lost_at_restart", "async,async_replication"})
   void blamesReplicaRestartOnlyByElimination(String mode, String expected) {

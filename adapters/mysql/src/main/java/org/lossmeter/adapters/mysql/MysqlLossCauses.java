@@ -45,6 +45,14 @@ final class MysqlLossCauses {
       causes.add(
           SqlLossCauses.describeCancelledCommit(
               "MariaDB ends a commit's wait for a replica at KILL QUERY, and reports success."));
+      if ("AFTER_SYNC".equals(variables.get("rpl_semi_sync_master_wait_point"))) {
+        causes.add(
+            LossCause.of(
+                LossMechanism.CANCELLED_GROUP,
+                "The servers reported rpl_semi_sync_master_wait_point=AFTER_SYNC.",
+                "One session waits for its whole commit group, so its cancel also acknowledges other clients' commits, even later ones.",
+                ""));
+      }
       causes.add(
           LossCause.of(
               LossMechanism.BACKLOG_LOST_AT_RESTART,

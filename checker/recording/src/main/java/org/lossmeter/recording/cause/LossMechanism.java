@@ -23,6 +23,8 @@ public enum LossMechanism implements SnakeCaseLabeled {
   UNSYNCED_REPLICA("replica confirmed before fsync"),
   UNSYNCED_COMMIT("unsynced commits lost in a crash"),
   CHANGED_SETTING("setting changed at run time"),
+  /** Never a cause by itself: it extends {@link #CANCELLED_COMMIT} to other clients' commits. */
+  CANCELLED_GROUP("cancel acknowledged a commit group"),
   /** Never a cause by itself: its overrides complete the fix of any other. */
   UNSAFE_SETTINGS("settings that permit loss");
 

@@ -219,6 +219,11 @@ final class CauseFinder {
       found.addAll(unreplicated.map(List::of).orElseGet(() -> acks.listClientCauses(lostCount)));
     }
     twoPrimaries.ifPresent(cause -> found.add(acks.hasImpairedLinks() ? found.size() : 0, cause));
-    return found.isEmpty() && restarts.listWipes().isEmpty() ? copies.listRestartCauses() : found;
+    if (found.isEmpty() && restarts.listWipes().isEmpty()) {
+      found.addAll(copies.listRestartCauses());
+    }
+    return found.isEmpty() && findChangedSetting(node).isEmpty()
+        ? acks.findCancelledGroup().stream().toList()
+        : found;
   }
 }

@@ -3,6 +3,7 @@ package org.lossmeter.report.diagnosis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Event;
@@ -80,6 +81,50 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
                         "%s acknowledged %s after clients had timed out and sent a cancel."
                             .formatted(node, Numbers.formatCount(ackCount, "write")))
                     .addObservation(describeIsolation()));
+  }
+
+  /**
+   * Finds acks that the cancel of another client's commit can have caused. Their number is unknown,
+   * so this cause applies only by elimination.
+   */
+  Optional<LossCause> findCancelledGroup() {
+    boolean followedCancel =
+        round.acks().countAcksAfterCancel(node, round.faultMillis(), round.endMillis()) > 0
+            || ((hasImpairedLinks() || round.findIsolation(node).isPresent())
+                && hasAckAfterTimeout());
+    Optional<LossCause> group = round.findAdapterCause(LossMechanism.CANCELLED_GROUP, node);
+    if (group.isEmpty()
+        || !followedCancel
+        || round.readSetting("load.on_timeout").equals("close")) {
+      return Optional.empty();
+    }
+    return round
+        .findAdapterCause(LossMechanism.CANCELLED_COMMIT, node)
+        .map(
+            cause ->
+                new LossCause(
+                        cause.mechanism(),
+                        group.get().observed(),
+                        cause.inferred() + " " + group.get().inferred(),
+                        cause.remedy(),
+                        cause.overrides())
+                    .addObservation(
+                        node
+                            + " acknowledged writes after clients had timed out and sent a cancel.")
+                    .addObservation(describeIsolation()));
+  }
+
+  /** Returns whether the node's acks resumed in this round after a gap of {@code load.timeout}. */
+  private boolean hasAckAfterTimeout() {
+    long timeoutMillis = Durations.parse(round.readSetting("load.timeout")).toMillis();
+    List<AckHistory.Interval> intervals =
+        round.acks().listIntervals(node::equals, 0, round.endMillis());
+    return IntStream.range(1, intervals.size())
+        .filter(index -> intervals.get(index).startMillis() >= round.faultMillis())
+        .anyMatch(
+            index ->
+                intervals.get(index).startMillis() - intervals.get(index - 1).endMillis()
+                    >= timeoutMillis);
   }
 
   Optional<LossCause> findTwoPrimaries() {
