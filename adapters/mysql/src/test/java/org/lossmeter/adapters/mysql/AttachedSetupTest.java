@@ -126,6 +126,21 @@ class AttachedSetupTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void accountWithSha256PasswordIsAccepted(boolean tls, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, "mysql", "database.tls=" + tls);
+    executeStatements(
+        NODE_1,
+        "ALTER USER %s IDENTIFIED WITH sha256_password BY '%s'"
+            .formatted(getLogin().user(), getLogin().password()));
+
+    runWithRetries(() -> cluster.attachCluster(getLogin(), "database.tls=" + tls));
+
+    assertThat(hasProbeTable(NODE_3)).isTrue();
+  }
+
   @Test
   void receiverThatStoppedWithAnErrorIsRefusedAtOnce(@TempDir Path directory) throws IOException {
     cluster.startCluster(directory, "mariadb");
