@@ -146,16 +146,7 @@ class MysqlConnectorTest {
       node.setSoTimeout(60_000);
       try (Socket socket = node.accept()) {
         PacketChannel channel = new PacketChannel(socket);
-        // The protocol and server versions, the connection ID, a scramble and the capabilities.
-        writePacket(
-            channel,
-            "\n10.11.0-MariaDB\0"
-                + "\1\0\0\0"
-                + "12345678\0"
-                + "\0\202"
-                + "\0\0\0\10\0\25"
-                + "\0".repeat(10)
-                + "123456789012\0mysql_native_password\0");
+        writeGreeting(channel, 0);
         assertThat(channel.read()).isNotEmpty();
         writePacket(channel, "\376client_ed25519\0" + "n".repeat(32));
 
@@ -166,6 +157,45 @@ class MysqlConnectorTest {
         assertThatThrownBy(read::get).hasMessageContaining("Access denied");
       }
     }
+  }
+
+  /** A server refuses utf16 as a client's character set. */
+  @Test
+  void handshakeDoesNotRepeatAUtf16Collation(@TempDir Path directory) throws Exception {
+    int utf16CollationId = 54;
+    int collationOffset = 8;
+    try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      MysqlConnector connector = createConnector(directory, node.getLocalPort());
+      FutureTask<?> login =
+          new FutureTask<>(() -> connector.openConnection("database-1", Duration.ofMinutes(1)));
+      new Thread(login).start();
+      node.setSoTimeout(60_000);
+      try (Socket socket = node.accept()) {
+        PacketChannel channel = new PacketChannel(socket);
+        writeGreeting(channel, utf16CollationId);
+
+        int collationId = channel.read()[collationOffset];
+
+        writePacket(channel, "\377\025\004#28000Access denied");
+        assertThatThrownBy(login::get).hasMessageContaining("Access denied");
+        KnownIssue.expectFailure(
+            "wide-charset-refused", () -> assertThat(collationId).isNotEqualTo(utf16CollationId));
+      }
+    }
+  }
+
+  /** Sends the versions, the connection ID, a scramble, the capabilities and the collation. */
+  private static void writeGreeting(PacketChannel channel, int collationId) throws IOException {
+    writePacket(
+        channel,
+        "\n10.11.0-MariaDB\0"
+            + "\1\0\0\0"
+            + "12345678\0"
+            + "\0\202"
+            + (char) collationId
+            + "\0\0\10\0\25"
+            + "\0".repeat(10)
+            + "123456789012\0mysql_native_password\0");
   }
 
   private static void writePacket(PacketChannel channel, String body) throws IOException {
