@@ -16,6 +16,14 @@ public record FailoverSettings(
     Duration detectionTimeout,
     Duration deadline,
     Duration settleTime) {
+  /** About the number of statements with which a failover of SQL servers waits for the link. */
+  private static final int FAILOVER_ROUND_TRIPS = 150;
+
+  /** Returns the time that a one-way {@code latency} can add to a failover. */
+  public static Duration estimateLinkTime(Duration latency) {
+    return latency.multipliedBy(2 * FAILOVER_ROUND_TRIPS);
+  }
+
   /** A time within {@code detectionTimeout} would let the read precede a further failover. */
   public static Duration raiseSettleTime(Duration settleTime, Duration detectionTimeout) {
     return settleTime.compareTo(detectionTimeout) > 0

@@ -2,6 +2,7 @@ package org.lossmeter.controller.fault;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,19 +13,26 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.Trigger;
+import org.lossmeter.settings.action.LinkActions;
 
 /** Runs the steps of one fault in order, ends their effects, and collects their observations. */
 public final class FaultRun {
+  /** Covers the longest delay of a varied round, and is within the attempt's own deadline. */
+  private static final int MAX_EXTRA_DEADLINE_COUNT = 4;
+
   /** Neither a stalled ledger nor a silent node may change the timing between steps by more. */
   private static final Duration PREPARATION_TIMEOUT = Duration.ofMillis(100);
 
@@ -283,9 +291,34 @@ public final class FaultRun {
   private CompletableFuture<Void> awaitTrigger(StepRun step, boolean due) {
     return due
         ? delays
-            .excludeWait(triggers.awaitTrigger(step.getStep()))
+            .excludeWait(
+                triggers.awaitTrigger(step.getStep(), computeTriggerTimeout(step.getStep())))
             .thenAccept(fired -> step.setTriggerFired(fired || isTriggerOptional(step.getStep())))
         : Futures.createCompleted();
+  }
+
+  /** The fault's own delay on the failover manager's links prolongs a required election. */
+  private Duration computeTriggerTimeout(FaultStep step) {
+    Duration deadline = context.getFailoverSettings().deadline();
+    if (step.trigger() != Trigger.PROMOTION || isTriggerOptional(step)) {
+      return deadline;
+    }
+    ProcessGraph topology = context.plan().settings().createProcessGraph();
+    Duration latency =
+        steps.stream()
+            .filter(StepRun::isEffectActive)
+            .filter(
+                run ->
+                    run.getBoundStep().targets().stream()
+                        .anyMatch(target -> topology.hasKind(target, ProcessKind.MONITOR)))
+            .flatMap(run -> run.getStep().findParameters(LinkActions.Delay.class).stream())
+            .map(LinkActions.Delay::delay)
+            .reduce(Duration.ZERO, Duration::plus);
+    return deadline.plus(
+        Collections.min(
+            List.of(
+                FailoverSettings.estimateLinkTime(latency),
+                deadline.multipliedBy(MAX_EXTRA_DEADLINE_COUNT))));
   }
 
   /** A fault that accepts a recovery ends its effects at the deadline if no promotion comes. */

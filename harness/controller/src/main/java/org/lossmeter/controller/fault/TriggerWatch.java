@@ -76,28 +76,27 @@ final class TriggerWatch {
   }
 
   /**
-   * Waits for the trigger of {@code step} and then for its offset. Returns false if {@code
-   * failover.deadline} passes first.
+   * Waits for the trigger of {@code step} and then for its offset. Returns false if {@code timeout}
+   * passes first.
    */
-  CompletableFuture<Boolean> awaitTrigger(FaultStep step) {
+  CompletableFuture<Boolean> awaitTrigger(FaultStep step, Duration timeout) {
     rejoinPosition = null;
     CompletableFuture<Boolean> event =
         switch (Objects.requireNonNull(step.trigger())) {
           case ACK ->
               context
                   .timers()
-                  .awaitReply(
-                      context.workers().awaitAck(getCurrentPrimary()),
-                      context.getFailoverSettings().deadline())
+                  .awaitReply(context.workers().awaitAck(getCurrentPrimary()), timeout)
                   .handle((unused, failure) -> failure == null);
           case ELECTION ->
               probeUntil(
+                  timeout,
                   () ->
                       monitor.isElectionUnderWay()
                           || monitor.findElectedPrimary(originMillis).isPresent());
-          case PROMOTION -> probeUntil(this::consumePromotion);
-          case REJOIN -> probeUntil(() -> !listRejoinedNodes().isEmpty());
-          case CAUGHT_UP -> probeUntil(this::hasCaughtUp);
+          case PROMOTION -> probeUntil(timeout, this::consumePromotion);
+          case REJOIN -> probeUntil(timeout, () -> !listRejoinedNodes().isEmpty());
+          case CAUGHT_UP -> probeUntil(timeout, this::hasCaughtUp);
         };
     Duration offset = step.offset();
     return event.thenCompose(
@@ -107,9 +106,8 @@ final class TriggerWatch {
                 : CompletableFuture.completedFuture(fired));
   }
 
-  private CompletableFuture<Boolean> probeUntil(BooleanSupplier condition) {
-    long deadlineMillis =
-        context.clock().getMillis() + context.getFailoverSettings().deadline().toMillis();
+  private CompletableFuture<Boolean> probeUntil(Duration timeout, BooleanSupplier condition) {
+    long deadlineMillis = context.clock().getMillis() + timeout.toMillis();
     CompletableFuture<Void> fired = new CompletableFuture<>();
     return context
         .timers()

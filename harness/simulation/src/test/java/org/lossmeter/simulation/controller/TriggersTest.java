@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.observation.StepObservation;
 
 class TriggersTest {
@@ -98,6 +100,25 @@ class TriggersTest {
             StepObservation.Status.APPLIED,
             StepObservation.Status.APPLIED,
             StepObservation.Status.UNCONFIRMED);
+  }
+
+  /** failover.deadline expires at 40 s, and a delay of 100 ms adds 30 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "failover-manager, 45000, APPLIED",
+    "failover-manager, 72000, UNCONFIRMED",
+    "database-2, 45000, UNCONFIRMED"
+  })
+  void promotionTriggerAllowsForTheManagersLinkDelay(
+      String target, long promotionMillis, StepObservation.Status expected) {
+    FakeTrial trial =
+        createTrial(
+            KILL,
+            "{action: link-delay, target: %s, peers: database-3, delay: 100ms}".formatted(target),
+            "{action: heal, trigger: promotion}");
+    trial.electAt(promotionMillis, "database-3", 2);
+
+    assertThat(trial.runRound().steps().get(2).status()).isEqualTo(expected);
   }
 
   @Test

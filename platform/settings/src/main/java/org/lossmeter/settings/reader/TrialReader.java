@@ -38,9 +38,6 @@ public final class TrialReader {
   private static final int MAX_RATE = 10_000_000;
   private static final int MAX_PAYLOAD_BYTES = 16_384;
 
-  /** About the number of statements with which a failover of SQL servers waits for the link. */
-  private static final int FAILOVER_ROUND_TRIPS = 150;
-
   private TrialReader() {}
 
   /** The default load is sized for {@code cores}. */
@@ -271,9 +268,8 @@ public final class TrialReader {
         givenDeadline.orElse(
             ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3))
                 .plusSeconds(
-                    readConditions(section, NetworkMode.PROXY)
-                        .linkLatency()
-                        .multipliedBy(2 * FAILOVER_ROUND_TRIPS)
+                    FailoverSettings.estimateLinkTime(
+                            readConditions(section, NetworkMode.PROXY).linkLatency())
                         .toSeconds()));
     if (!provisional && deadline.compareTo(detection) <= 0) {
       throw section
