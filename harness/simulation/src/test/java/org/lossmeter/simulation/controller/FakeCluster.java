@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
@@ -37,6 +38,7 @@ final class FakeCluster implements ClusterPort {
   @Nullable String waitingNode;
 
   OptionalLong unconfirmedCommit = OptionalLong.empty();
+  Executor commitReplyExecutor = Runnable::run;
   String version = "1";
   String fsync = "on";
 
@@ -139,10 +141,11 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
-    return CompletableFuture.completedFuture(
+    OptionalLong commit =
         waitingNode == null || waitingNode.equals(primary)
             ? unconfirmedCommit
-            : OptionalLong.empty());
+            : OptionalLong.empty();
+    return CompletableFuture.supplyAsync(() -> commit, commitReplyExecutor);
   }
 
   @Override
