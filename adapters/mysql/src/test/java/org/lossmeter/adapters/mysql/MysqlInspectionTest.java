@@ -91,6 +91,8 @@ class MysqlInspectionTest {
         "mariadb > rpl_semi_sync_master_enabled|rpl_semi_sync_master_timeout=600000 > would acknowledge none for 10m",
         "mysql > [mysqld.shop]|sync_binlog=0 > set group_suffix",
         "mariadb > !include absent.cnf > absent.cnf",
+        "mariadb > !include https://app:hunter2@example.invalid/a.cnf > cannot read the configuration file",
+        "mariadb > !includedir https://app:hunter2@example.invalid/a > cannot list the directory",
         "mysql > !include my.cnf > nested",
         "mariadb > binlog-do-db=shop > line 2: binlog-do-db keeps writes from the replicas; set schema",
         "mysql > init_connect=SET sql_log_bin=0 > line 2: init_connect changes replication",
@@ -134,7 +136,8 @@ class MysqlInspectionTest {
 
     assertThatThrownBy(() -> inspectFile(type, lines))
         .isInstanceOf(UsageException.class)
-        .hasMessageContaining(expectedMessage);
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("hunter2");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.agrona.IoUtil;
+import org.lossmeter.adapters.configuration.SourceLine;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -129,7 +130,7 @@ record ParameterFiles(ServerProgram server, Path directory) {
       // The view reports an invalid value like one that needs a restart, so ServerProgram checks
       // values.
       if (name.isEmpty() || error.startsWith("unrecognized")) {
-        errors.add((location + ": " + error + " " + name).strip());
+        errors.add((location + ": " + SourceLine.maskPassword(error) + " " + name).strip());
       }
       parameters.add(new Parameter(name, entry.path("setting").asText(""), location));
     }
@@ -143,7 +144,7 @@ record ParameterFiles(ServerProgram server, Path directory) {
             parent ->
                 errors.add(
                     "%s: the included directory %s does not exist; copy it here, or create it if it is empty"
-                        .formatted(file, parent)));
+                        .formatted(file, SourceLine.maskPassword(parent))));
     UsageException.throwIfAny(errors);
     return parameters;
   }

@@ -96,6 +96,8 @@ class ConfigurationInspectorTest {
       a.conf | fsync = on;synchronous_comit = hunter2 | a.conf, line 2: unrecognized configuration parameter
       a.conf | primary_conninfo = password hunter2 | a.conf, line 1: syntax error
       a.conf | include 'absent.conf' | a.conf, line 1: could not open
+      a.conf | include 'https://app:hunter2@example.invalid/b.conf' | a.conf, line 1: could not open
+      a.conf | include_if_exists 'https://app:hunter2@example.invalid/b.conf' | does not exist
       a.conf | app.key = hunter2;work_mem = much | a.conf, line 2: invalid value
       a.conf | include_if_exists 'absent/b.conf' | absent/ does not exist
       a.conf | fsync = on;recovery_target_name = hunter2 | a.conf, line 2: recovery_target_name stops

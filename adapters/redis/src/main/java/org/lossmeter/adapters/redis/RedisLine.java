@@ -136,7 +136,7 @@ record RedisLine(String text, String location) {
         if (!Files.isDirectory(parent)) {
           throw line.createError(
               "the included directory "
-                  + parent
+                  + SourceLine.maskPassword(parent.toString())
                   + " does not exist; copy it here, or create it if it is empty");
         }
         directory =

@@ -32,7 +32,9 @@ public record SourceLine(Path file, int number, String text, int depth) {
           .filter(line -> !line.text.isEmpty() && !line.text.startsWith("#"))
           .toList();
     } catch (IOException e) {
-      throw new UsageException("cannot read the configuration file " + file + ": " + e, e);
+      throw new UsageException(
+          "cannot read the configuration file %s: %s"
+              .formatted(maskPassword(file.toString()), maskPassword(e.toString())));
     }
   }
 
@@ -54,8 +56,14 @@ public record SourceLine(Path file, int number, String text, int depth) {
           .sorted()
           .toList();
     } catch (IOException e) {
-      throw new UsageException(formatLocation() + ": cannot list the directory: " + e, e);
+      throw new UsageException(
+          formatLocation() + ": cannot list the directory: " + maskPassword(e.toString()));
     }
+  }
+
+  /** Masks what follows a URL's scheme or user name in {@code text}, which ends with a path. */
+  public static String maskPassword(String text) {
+    return text.replaceFirst("(?s):(/|(?=\\S+@)).*", ":***");
   }
 
   public String formatLocation() {
