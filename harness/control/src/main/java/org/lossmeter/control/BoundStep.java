@@ -12,7 +12,7 @@ import org.lossmeter.settings.Role;
  *
  * @param durationStart the promotion from which the agent counts the step's duration; null unless
  *     {@link #stopsControllerUntilPromotion}
- * @param highestTerm for a {@code promote} step, the highest term that is used or reserved
+ * @param highestTerm for a {@code promote} step, the highest term that any node has reported
  */
 public record BoundStep(
     String id,
@@ -35,6 +35,10 @@ public record BoundStep(
 
   /** Returns a term for the promotion of {@code target} that no other target gets. */
   public long computePromotionTerm(String target) {
+    return computePromotionTerm(highestTerm, targets, target);
+  }
+
+  public static long computePromotionTerm(long highestTerm, List<String> targets, String target) {
     return highestTerm + 1 + targets.indexOf(target);
   }
 

@@ -16,9 +16,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.BurstRun;
-import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
@@ -26,9 +24,6 @@ import org.lossmeter.settings.action.StepDriver;
 
 /** Carries out what the action of one bound step asks for, and observes the effects. */
 final class StepOperations implements StepDriver {
-  /** The terms that a promotion leaves to the elections of a manager that cannot observe it. */
-  private static final int RESERVED_TERM_COUNT = 100;
-
   private final TrialContext context;
   private final StepInjector injector;
   private final FaultState fault;
@@ -54,8 +49,7 @@ final class StepOperations implements StepDriver {
   record FaultState(
       List<ApplyStall> activeStalls,
       ReactionWatch reaction,
-      Supplier<CompletableFuture<Void>> heal,
-      Supplier<List<StepObservation>> begunSteps) {}
+      Supplier<CompletableFuture<Void>> heal) {}
 
   StepOperations(TrialContext context, FaultState fault, BoundStep bound) {
     this.context = context;
@@ -155,22 +149,9 @@ final class StepOperations implements StepDriver {
                         && !(Failures.unwrapFailure(failure) instanceof TimeoutException));
   }
 
-  /** A target may have missed an election, whose winner may be down by now. */
   private long findHighestTerm() {
-    return context.monitor().listObservations().stream()
-            .mapToLong(RoleObservation::term)
-            .max()
-            .orElse(0)
-        + (isCutOffFromManager() ? RESERVED_TERM_COUNT : 0);
-  }
-
-  private boolean isCutOffFromManager() {
-    String manager = Role.FAILOVER_MANAGER.formatName(1);
-    return fault.begunSteps().get().stream()
-        .filter(step -> step.hasImpact(ActionProperties.Impact.LINK_OUTAGE))
-        .filter(step -> step.lastsBeyond(context.clock().getMillis()))
-        .anyMatch(
-            step -> bound.targets().stream().anyMatch(node -> step.affectsLink(manager, node)));
+    return new PromotionTerms(context.monitor().listObservations())
+        .findHighestTerm(context.clock().getMillis());
   }
 
   @Override

@@ -10,10 +10,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.fault.PromotionTerms;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.recording.RoundFindings;
@@ -335,15 +337,17 @@ public final class RoundSequence {
       return endRounds(
           new End(null, "the ledger's decisions reached their size limit after round " + number));
     }
+    RoundObservation round = finishedRounds.get(number - 1).observation();
+    Optional<String> higherTermNode = findDownNodeWithHigherTerm(round);
+    if (higherTermNode.isPresent()) {
+      String message =
+          "a promote step of round %s left %s down with a higher term than the primary's, so its restart would depose the primary";
+      return endRounds(new End(null, message.formatted(number, higherTermNode.get())));
+    }
     context.progress().setRound(number, context.plan().settings().fault().count());
     context.progress().setActivity("restoring the cluster");
     ClusterRestore restore =
-        new ClusterRestore(
-            context,
-            restoreLog,
-            number,
-            finishedRounds.get(number - 1).observation(),
-            reader.getPreviousCursor());
+        new ClusterRestore(context, restoreLog, number, round, reader.getPreviousCursor());
     return decideOrEnd(
         restore.restoreCluster(),
         getRestoreKey(),
@@ -351,6 +355,26 @@ public final class RoundSequence {
         null,
         failure -> RoundsFailure.Kind.RESTORE,
         "the restore after round " + number);
+  }
+
+  /**
+   * The built-in manager starts an election when it sees a higher term. A restarted node whose log
+   * has that term wins it with stale rows, a loss that the restore would have caused.
+   */
+  private Optional<String> findDownNodeWithHigherTerm(RoundObservation round) {
+    if (!context.getFailoverSettings().hasBuiltinManager()) {
+      return Optional.empty();
+    }
+    RoleHistory history = context.monitor().getHistory();
+    long primaryTerm =
+        history.findLastPrimary(Long.MAX_VALUE).map(RoleObservation::term).orElse(Long.MAX_VALUE);
+    List<String> reachableNodes =
+        context.monitor().listStatuses().stream().map(NodeStatus::node).toList();
+    PromotionTerms terms = new PromotionTerms(context.monitor().listObservations());
+    return history.listNodes().stream()
+        .filter(node -> !reachableNodes.contains(node))
+        .filter(node -> terms.hasAssignedHigherTerm(round.steps(), node, primaryTerm))
+        .findFirst();
   }
 
   /** A failure of {@code task} ends the rounds. A failure of the decision ends the attempt. */

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
@@ -39,16 +40,57 @@ class FaultStepsTest {
     assertThat(promote.targets()).map(promote::computePromotionTerm).containsExactly(3L, 4L);
   }
 
+  /** With a higher term, the target would win against that later election with stale rows. */
   @Test
-  void promoteStepLeavesTheNextTermsToAManagerThatCannotReachTheTarget() {
+  void promoteStepDoesNotOutrankALaterElection() {
+    assertThat(computeTermBeforeElection(2)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void promoteStepAndUnawareManagerUseDifferentTerms() {
+    long term = computeTermBeforeElection(2);
+
+    KnownIssue.expectFailure("promote-shares-term", () -> assertThat(term).isNotEqualTo(2));
+  }
+
+  /** Returns the term of a target that the manager cannot reach. */
+  private static long computeTermBeforeElection(long electedTerm) {
     FakeTrial trial =
         new FakeTrial(
             "database.type=redis",
             "fault.steps=[%s, {action: promote, target: database-2}, %s]".formatted(STALL, KILL));
-    trial.electAt(14_000, "database-3", 2);
+    trial.electAt(14_000, "database-3", electedTerm);
     trial.runRound();
+    return trial.agent.steps.get(1).computePromotionTerm("database-2");
+  }
 
-    assertThat(trial.agent.steps.get(1).computePromotionTerm("database-2")).isEqualTo(102);
+  @Test
+  void nodeWithHigherTermThanThePrimaryIsNotRestored() {
+    FakeTrial trial = createRoundsThatKillPromotedNode();
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().earlyEnd())
+        .contains("round 1 left database-2 down with a higher term");
+    assertThat(trial.getObservations().roundsFailure()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(1);
+  }
+
+  @Test
+  void promotedNodeWithLowerTermThanThePrimaryIsRestored() {
+    FakeTrial trial = createRoundsThatKillPromotedNode();
+    trial.electAt(14_000, "database-3", 3);
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().earlyEnd()).isNull();
+    assertThat(trial.getObservations().rounds()).hasSize(2);
+  }
+
+  /** database-2 gets term 2 and is down before any poll shows that term. */
+  private static FakeTrial createRoundsThatKillPromotedNode() {
+    return FakeTrial.ofRounds(
+        2,
+        "database.type=redis",
+        "fault.steps=[{action: promote, target: database-2}, {name: fault, action: signal, signal: kill, target: database-2}]");
   }
 
   @Test
