@@ -12,6 +12,6 @@ lossmeter's own database can decode it. The first trial is now `insufficient_ack
 
 **Cost.** On such servers, up to ten flushes a second while acks are missing.
 
-**Limit.** If `EXECUTE` on `pg_logical_emit_message` was revoked, the heartbeat is as late as before.
+**Limit.** A revoked `EXECUTE` on `pg_logical_emit_message` needed [a second fix](bug-revoked-function-delays-heartbeat.md).
 
 **Test.** `PostgresqlReplicationTest.heartbeatIsFlushedDespiteALongWalWriterDelay` failed without the fix.

@@ -26,8 +26,8 @@ import org.lossmeter.settings.Role;
 import org.postgresql.util.PSQLState;
 
 /**
- * The administration that changes no role, which is all that an attached cluster gets. It writes to
- * the attempt's table only. Thread-safe.
+ * The administration that changes no role, which is all that an attached cluster gets. It writes
+ * rows to the attempt's table only. Thread-safe.
  */
 class PostgresqlObserver implements ClusterObserver {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -56,6 +56,16 @@ class PostgresqlObserver implements ClusterObserver {
    */
   private static final String FLUSH_QUERY =
       "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'lossmeter', '')";
+
+  /**
+   * One transaction that needs only the privilege with which the probe table was created. It does
+   * not use that table, because a hook may have locked it or revoked its privileges.
+   */
+  private static final String FALLBACK_FLUSH_QUERY =
+      """
+      SELECT set_config('synchronous_commit', 'local', true);
+      CREATE VIEW lossmeter_heartbeat AS SELECT; DROP VIEW lossmeter_heartbeat
+      """;
 
   private static final String MISSING_PRIVILEGE_SQL_STATE = "42501";
 
@@ -156,7 +166,6 @@ class PostgresqlObserver implements ClusterObserver {
         });
   }
 
-  /** Without the default privilege on the function, it leaves the flush to the WAL writer. */
   private static void flushWal(SqlSession session) throws SQLException {
     try {
       session.executeStatement(FLUSH_QUERY);
@@ -164,6 +173,7 @@ class PostgresqlObserver implements ClusterObserver {
       if (!MISSING_PRIVILEGE_SQL_STATE.equals(e.getSQLState())) {
         throw e;
       }
+      session.executeStatement(FALLBACK_FLUSH_QUERY);
     }
   }
 

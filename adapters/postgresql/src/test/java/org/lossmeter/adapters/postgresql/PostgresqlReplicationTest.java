@@ -123,6 +123,32 @@ class PostgresqlReplicationTest {
   @Test
   void heartbeatIsFlushedDespiteALongWalWriterDelay() throws IOException {
     startCluster("database.settings.wal_writer_delay=10s");
+
+    assertHeartbeatsAreFlushed();
+  }
+
+  /** The account is no superuser, so a function without privileges shadows the built-in one. */
+  @Test
+  void heartbeatIsFlushedWithoutThePrivilegeToEmitAMessage() throws IOException {
+    startCluster("database.settings.wal_writer_delay=10s");
+    String sql =
+        """
+        CREATE FUNCTION public.pg_logical_emit_message(boolean, text, text) RETURNS int LANGUAGE sql AS 'SELECT 0';
+        REVOKE ALL ON FUNCTION public.pg_logical_emit_message FROM PUBLIC, lossmeter;
+        ALTER ROLE lossmeter SET search_path = public, pg_catalog
+        """;
+    try (SqlSessionPool pool =
+        new SqlSessionPool(PostgresqlConnector.forAdministration(cluster.getContext()))) {
+      pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(sql));
+    }
+
+    assertHeartbeatsAreFlushed();
+
+    assertThat(queryText(NODE_1, "SELECT count(*) FROM pg_views WHERE schemaname = 'public'"))
+        .isEqualTo("0");
+  }
+
+  private void assertHeartbeatsAreFlushed() throws IOException {
     cluster.killNode(NODE_2);
     cluster.killNode(NODE_3);
 
