@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.AckPoint;
@@ -92,7 +93,7 @@ class CampaignPoolTest {
     "replication.mode=async,semi-sync,off,AGENT_LOST_AFTER_LOSS,NOT_YET",
     "replication.mode=async,semi-sync,on,CLEAN,YES",
     "replication.mode=async,semi-sync,off,LOSS,YES",
-    "replication.mode=async,async,on,LOSS,YES"
+    "replication.mode=async,async,off,LOSS,YES"
   })
   void lossCountsAgainstTheSameServersUnderAnotherObservedReplication(
       String observed,
@@ -224,6 +225,79 @@ class CampaignPoolTest {
     assertThat(pool.buildReport(0.96).result().profiles())
         .extracting(ProfileAnswer::answer)
         .containsExactly(Answer.NO, Answer.NOT_YET);
+  }
+
+  /**
+   * The first night states a value and loses. The second states none, and observes {@code
+   * observed}. Only a Redis client decides {@code replication.mode} itself.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "mysql,configuration,fallback_timeout=10s,fallback_timeout=20s,on,NOT_YET",
+    "mariadb,configuration,ack_point=receive,fallback_timeout=10s,on,NOT_YET",
+    "postgresql,configuration,ack_point=receive,mode=sync,on,NOT_YET",
+    "redis,configuration,ack_point=receive,ack_point=fsync,on,NOT_YET",
+    "mysql,configuration,fallback_timeout=10s,fallback_timeout=20s,off,YES",
+    "redis,configuration,mode=async,mode=semi-sync,on,YES",
+    "mysql,settings.sql_mode,mode=async,mode=semi-sync,on,YES"
+  })
+  void lossUnderARestatedValueCountsAgainstAnotherObservedReplication(
+      String type,
+      String source,
+      String stated,
+      String observed,
+      String strictMode,
+      Answer expected)
+      throws IOException {
+    assertThat(poolRestatedLoss(type, source, stated, observed, strictMode))
+        .containsExactly(Answer.NO, expected);
+  }
+
+  @Test
+  void lossUnderARestatedModeCountsAgainstAnotherObservedMode() throws IOException {
+    List<Answer> answers =
+        poolRestatedLoss("mysql", "configuration", "mode=async", "mode=semi-sync", "on");
+
+    KnownIssue.expectFailure(
+        "restated-mode-splits-plan",
+        () -> assertThat(answers).containsExactly(Answer.NO, Answer.NOT_YET));
+  }
+
+  private List<Answer> poolRestatedLoss(
+      String type, String source, String stated, String observed, String strictMode)
+      throws IOException {
+    String typeOverride = "database.type=" + type;
+    String sourceOverride = "database." + source + "=production";
+    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
+    second
+        .planTrial("files", ZERO_LOSS, typeOverride, sourceOverride, "replication." + stated)
+        .addAttempts(SyntheticAttempt.LOSS);
+    third.setServer("1.0", strictMode);
+    third
+        .planTrial(
+            "files",
+            ZERO_LOSS,
+            typeOverride,
+            sourceOverride,
+            "replication." + observed,
+            "replication.requested.mode=semi-sync")
+        .addAttempts(CLEAN);
+    poolCampaigns(second, third);
+
+    return pool.buildReport(0.96).result().profiles().stream().map(ProfileAnswer::answer).toList();
+  }
+
+  @Test
+  void restatedReplicationOfAnExistingClusterDoesNotSeparatePlans() throws IOException {
+    String template =
+        """
+        {"database": {"type": "mysql", "cluster": "production"}, "replication": %s}
+        """;
+    JsonNode restated =
+        Json.getMapper().readTree(template.formatted("{\"ack_point\": \"receive\"}"));
+    JsonNode observed = Json.getMapper().readTree(template.formatted("{\"ack_point\": \"fsync\"}"));
+
+    assertThat(computeStatedPlanDigest(restated)).isEqualTo(computeStatedPlanDigest(observed));
   }
 
   @Test

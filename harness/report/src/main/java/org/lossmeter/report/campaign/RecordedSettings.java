@@ -89,7 +89,11 @@ public final class RecordedSettings {
     }
     database.remove(List.of("sizes", "unread_files"));
     if (settings.at("/replication/requested") instanceof ObjectNode requested) {
-      stated.set("replication", requested);
+      stated.set("replication", requested.deepCopy());
+    }
+    if (hasUserServers(database) && stated.path("replication") instanceof ObjectNode replication) {
+      // These values can only repeat what the servers do. A client may decide the mode.
+      replication.remove(List.of("ack_point", "fallback_timeout"));
     }
     if (stated.path("load") instanceof ObjectNode load) {
       load.remove(List.of("writes_per_commit", "client_skew"));
@@ -115,9 +119,11 @@ public final class RecordedSettings {
   }
 
   private static boolean hasInspectedServers(JsonNode database) {
-    return database.hasNonNull("configuration")
-        || database.hasNonNull("cluster")
-        || !database.path("settings").isEmpty();
+    return hasUserServers(database) || !database.path("settings").isEmpty();
+  }
+
+  private static boolean hasUserServers(JsonNode database) {
+    return database.hasNonNull("configuration") || database.hasNonNull("cluster");
   }
 
   public static String computeDigestWithoutFault(JsonNode settings) {
