@@ -1,17 +1,15 @@
-# The synchronous_commit of other databases and roles was not recorded
+# The synchronous_commit of other databases and roles is not recorded
 
 **Found by** a review of the code (a model).
 
-**Symptom.** After `ALTER DATABASE shop SET synchronous_commit = off` on an existing cluster, no output of a trial showed that setting. A default of
-lossmeter's own database or role was already observed (`PostgresqlDialectTest.sessionDefaultIsObservedAndContradictsAStatedMode`).
+**Symptom.** After `ALTER DATABASE shop SET synchronous_commit = off` on an existing cluster, no output of a trial shows that setting. A default of
+lossmeter's own database or role is observed (`PostgresqlDialectTest.sessionDefaultIsObservedAndContradictsAStatedMode`).
 
-**Cause.** Only lossmeter's own sessions were asked for their values.
+**No wrong answer.** The verdict describes the load's own sessions. lossmeter cannot know which role an application uses, and a session can change its level
+at any time. To test another level, give lossmeter's role that default.
 
-**Fix.** A server's observed settings include each such default from `pg_db_role_setting`, for example as `synchronous_commit in database shop`. The rerun had it in `result.json`.
+**Failed attempt.** The rows of `pg_db_role_setting` were added to a server's observed settings. An independent tester (a model) of that change showed that
+another role's default then made a new variant, so that an unrepaired cluster's pooled "no" also got a "yes". During a trial it gave `unplanned_database_fault`.
+The change was undone.
 
-**Limit.** The verdict still describes the load's own sessions. lossmeter cannot know which role an application uses, and a session can change its level at any time.
-To test another level, give lossmeter's role that default.
-
-**Cost.** One query per observation of a server.
-
-**Test.** `PostgresqlDialectTest.commitLevelsOfOtherDatabasesAndRolesAreObserved` failed without the fix.
+**Test.** `PostgresqlDialectTest.commitLevelOfAnotherDatabaseLeavesTheObservedSettingsUnchanged` failed with that change.

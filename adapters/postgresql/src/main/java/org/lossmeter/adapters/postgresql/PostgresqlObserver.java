@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.SortedMap;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -68,17 +67,6 @@ class PostgresqlObserver implements ClusterObserver {
       """;
 
   private static final String MISSING_PRIVILEGE_SQL_STATE = "42501";
-
-  /** Applications in other databases or with other roles may commit less durably than the load. */
-  private static final String COMMIT_LEVEL_QUERY =
-      """
-      SELECT concat('synchronous_commit', ' of role ' || rolname, ' in database ' || datname,
-          CASE WHEN setrole = 0 AND setdatabase = 0 THEN ' of all roles' END) AS name,
-        split_part(assignment, '=', 2) AS setting
-      FROM pg_db_role_setting CROSS JOIN unnest(setconfig) AS assignment
-        LEFT JOIN pg_roles ON pg_roles.oid = setrole LEFT JOIN pg_database ON pg_database.oid = setdatabase
-      WHERE starts_with(assignment, 'synchronous_commit=')
-      """;
 
   final AttemptPlan plan;
   final List<String> nodes;
@@ -227,15 +215,12 @@ class PostgresqlObserver implements ClusterObserver {
     return pool.runQuery(
         node,
         STATUS_TIMEOUT,
-        session -> {
-          SortedMap<String, String> settings =
-              ServerConfiguration.queryConfiguration(session)
-                  .listSettings(plan.settings().replication().mode());
-          for (SqlRow row : session.queryRows(COMMIT_LEVEL_QUERY)) {
-            settings.put(row.getText("name"), row.getText("setting"));
-          }
-          return new ServerObservation(node, session.queryText("SHOW server_version"), settings);
-        });
+        session ->
+            new ServerObservation(
+                node,
+                session.queryText("SHOW server_version"),
+                ServerConfiguration.queryConfiguration(session)
+                    .listSettings(plan.settings().replication().mode())));
   }
 
   /** A commit that waits for a standby is invisible until its session ends. */

@@ -35,6 +35,7 @@ import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.ReplicationMode;
 
 @Tag("extended")
@@ -96,19 +97,15 @@ class PostgresqlDialectTest {
     cluster.assertAttachRefused("synchronous_commit='local'", login, "replication.mode=semi-sync");
   }
 
+  /** Observed settings identify a variant in a pool, and a change of them is an unplanned fault. */
   @Test
-  void commitLevelsOfOtherDatabasesAndRolesAreObserved() throws Exception {
-    primary.executeStatement(
-        """
-        ALTER ROLE lossmeter IN DATABASE template1 SET synchronous_commit = off;
-        ALTER DATABASE lossmeter SET synchronous_commit = local;
-        ALTER ROLE lossmeter SET work_mem = '1MB'; ALTER ROLE lossmeter SET synchronous_commit = remote_apply
-        """);
+  void commitLevelOfAnotherDatabaseLeavesTheObservedSettingsUnchanged() throws Exception {
+    ServerObservation original = cluster.getAdmin().describeServer(NODE_1);
 
-    assertThat(cluster.getAdmin().describeServer(NODE_1).settings())
-        .containsEntry("synchronous_commit of role lossmeter in database template1", "off")
-        .containsEntry("synchronous_commit in database lossmeter", "local")
-        .containsEntry("synchronous_commit of role lossmeter", "remote_apply");
+    primary.executeStatement(
+        "ALTER ROLE lossmeter IN DATABASE template1 SET synchronous_commit = off");
+
+    assertThat(cluster.getAdmin().describeServer(NODE_1)).isEqualTo(original);
   }
 
   @ParameterizedTest
