@@ -225,15 +225,20 @@ class AnswerRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1.0,off,false,true,YES",
-    "1.0,off,true,true,NOT_YET",
-    "1.0,off,true,false,YES",
-    "1.0,unknown,false,true,NOT_YET",
-    "1.0,unknown,false,false,YES",
-    "0.9,unknown,false,true,YES"
+    "1.0,off,false,true,0,YES",
+    "1.0,off,true,true,0,NOT_YET",
+    "1.0,off,true,false,1,YES",
+    "1.0,unknown,false,true,0,NOT_YET",
+    "1.0,unknown,false,false,1,YES",
+    "0.9,unknown,false,true,0,YES"
   })
   void unresolvedRoundCountsAgainstTheVariantsThatItsServersMayHaveHad(
-      String version, String fsync, boolean changed, boolean unresolved, Answer expected) {
+      String version,
+      String fsync,
+      boolean changed,
+      boolean unresolved,
+      int expectedCount,
+      Answer expected) {
     CampaignModel pool = new CampaignModel();
     ServerSummary servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("on")));
     // With 200 clean rounds, one uncovered round still meets the target.
@@ -252,6 +257,8 @@ class AnswerRulesTest {
         });
 
     pool.assertResult(INCONCLUSIVE, expected);
+    assertThat(pool.getFirstRow().lossProbabilityBound())
+        .isEqualTo(computeUpperBound(expectedCount, 200 + expectedCount));
   }
 
   @ParameterizedTest

@@ -22,7 +22,12 @@ enum DirectedScenario {
   /** The machine of the controller and the workers pauses until the controller has moved. */
   CONTROLLER_MOVE,
   /** The controller is stopped during a failover, until 1 s after the promotion. */
-  CONTROLLER_STOP_UNTIL_PROMOTION;
+  CONTROLLER_STOP_UNTIL_PROMOTION,
+  /**
+   * Each round has a restart and a switchover. The machines of a worker and of the controller are
+   * then lost, with that worker's events.
+   */
+  WORKER_LOSS_AFTER_UNREAD_ROUND;
 
   private static final int DETECTION_MILLIS = 1_500;
   private static final int FAULT_MILLIS = 3_000;
@@ -59,6 +64,7 @@ enum DirectedScenario {
           case OUTAGE_ON_PRIMARY_SIDE -> drawOutageOnPrimarySide(random);
           case OUTAGE_AT_LATE_STEP -> drawLateOutage(simulator);
           case OUTAGE_AFTER_MARKER -> drawOutageAfterMarker(random);
+          case WORKER_LOSS_AFTER_UNREAD_ROUND -> drawRestartAndSwitchover(random);
           case CONTROLLER_MOVE ->
               List.of("fault.type=kill-9", "fault.count=2", "load.duration=15s");
           case FAILOVER_BETWEEN_ROUNDS ->
@@ -96,6 +102,21 @@ enum DirectedScenario {
                       Stage.STEP,
                       0,
                       24_000)));
+      case WORKER_LOSS_AFTER_UNREAD_ROUND ->
+          scenario
+              .withDatabase(DatabaseModel.GTID)
+              .withMachines(
+                  Layout.SPREAD,
+                  List.of(
+                      new MachineFailure(
+                          MachineFailure.Kind.REPLACED, "worker-2", 2, Stage.STEP, 0, 800),
+                      new MachineFailure(
+                          MachineFailure.Kind.LOST,
+                          ControllerLinks.CONTROLLER,
+                          1,
+                          Stage.FINAL_READ,
+                          0,
+                          800)));
       case PAUSE_AT_STEP ->
           scenario.withMachines(
               Layout.SPREAD,
@@ -121,6 +142,18 @@ enum DirectedScenario {
         {action: signal, signal: kill, target: primary}, {action: restart, target: "targets-of:second"},\
         {action: wait, until: promotion}]"""
             .formatted(random.nextInt(2_500, 4_000), random.nextInt(300, DETECTION_MILLIS)));
+  }
+
+  private static List<String> drawRestartAndSwitchover(Random random) {
+    return List.of(
+        "load.duration=15s",
+        "fault.count=2",
+        "fault.varied=false",
+        """
+        fault.steps=[\
+        {name: fault, action: signal, signal: kill, target: primary}, {action: wait, until: promotion},\
+        {action: restart, target: primary}, {action: wait, duration: %dms}, {action: switchover}]"""
+            .formatted(random.nextInt(300, 1_000)));
   }
 
   /** The long detection keeps the outage under 3% of the fault. */

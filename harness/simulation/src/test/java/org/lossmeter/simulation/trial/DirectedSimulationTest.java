@@ -81,6 +81,15 @@ class DirectedSimulationTest {
     assertThat(stopMillis).isGreaterThanOrEqualTo(1_500).isLessThan(8_000);
   }
 
+  /** {@code FINDINGS_AGREE_WITH_RESULT} fails if the lost events change the round's bounds. */
+  @Test
+  void unreadRoundKeepsItsBoundsAfterTheLossOfAWorker() {
+    assertThat(runTrials(DirectedScenario.WORKER_LOSS_AFTER_UNREAD_ROUND))
+        .filteredOn(result -> result.verdict() != Verdict.INVALID)
+        .anyMatch(
+            result -> !result.trial().observations().getRound(1).unverifiedPrimaries().isEmpty());
+  }
+
   private static List<TrialResult> runTrials(DirectedScenario scenario) {
     return Seeds.readProperties("directed", 0, 12)
         .runAll(
