@@ -3,6 +3,7 @@ package org.lossmeter.simulation.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -47,6 +48,19 @@ class GroundTruthTest {
 
     assertThat(getRoundEnd().missingWriteIds())
         .containsExactlyInAnyOrder(MISSING_WRITE_ID, MISSING_WRITE_ID - 1);
+  }
+
+  @Test
+  void successorLacksTheAcksOfALaterRestartInAnOlderTerm() {
+    GroundTruth.Promotion successor = truth.getPromotion(primary);
+    GroundTruth.Promotion restart =
+        new GroundTruth.Promotion(
+            "database-2", successor.term() - 1, successor.startNanos() + 1, Set.of());
+    GroundTruth.Ack ack = new GroundTruth.Ack(MISSING_WRITE_ID - 1, restart.startNanos(), restart);
+    truth.recordAck(ack);
+
+    assertThat(RoundLoss.listLackedAcks(truth, successor, truth.getAcks().size()))
+        .containsExactly(ack);
   }
 
   private void recordAck(int writeId) {
