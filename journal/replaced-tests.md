@@ -146,3 +146,34 @@ the bounds of the controller's stop (52059cec), and the survivor's link stall (d
 | `PostgresqlDialectTest.duplicateKeyBehindAnEndpointIsCreditedToTheServerThatReportedIt` (ec3074a3), `NightlyCampaignTest.backdateMarkers` (74352535) | As strict. Only the fixtures changed |
 | `SimulatedAgent` (6efcda7a) | As strict. It copies the agent's `PromotionTimer`, so the simulation does not run that class |
 | The other changed tests and fixtures from c883fba3 to 611f676a | As strict or stricter: added cases, constructor arguments, and fakes whose defaults keep their behaviour |
+
+Another model read every changed or removed line of the tests from 611f676a to 7922414d, and two earlier commits that no row had named.
+
+| Test (commit) | Verdict |
+|---|---|
+| `TrialMutation` (e5de8a0d) | Stricter. The old mutations alter the same data, and `IGNORE_ACK_EVENTS` is new |
+| `OlderRowsTest` (e5de8a0d, 1a316d42) | Stricter. One set-up moved into a helper unchanged, and two tests are new |
+| `FailureHistory`, `TrialChecker`, `TrialSimulation` (1a316d42) | Stricter. A machine failure excuses only an invalid attempt's unread round, and open effects are checked in varied rounds |
+| `isEndOfEarlierStall` (a3d00491) | Narrowly weaker than 611f676a, as listed above. No run may have been applied, and the end must precede every run on the last run's nodes |
+| `GroundTruth.recordRestore` (ba059b48) | Weaker for findings, which may list what the read lacked if no primary remains; the manual counts those writes. Stricter on the upper bounds, which must cover them. Seeds 0 to 945 never take that branch |
+| `PrimaryRulesTest.readLosesNoAcksOfAReelectionWithinOnePollTimeout` (6ec81330) | Stricter for new trials: `IntermediateReadsTest` runs the controller and the rules, and asserts both bounds and two controls. No test now shows that an older recording can keep the false loss |
+| `AnswerRulesTest.uncountedFaultCountsAgainstEveryVariantOfItsPlan` (90ae6207) | Stricter. One row expected a false "yes". Every input remains, and a new row requires the "yes" for a counted fault |
+| `AnswerRulesTest.unresolvedRoundCountsAgainstTheVariantsThatItsServersMayHaveHad` (2dbf1165) | Weaker, and restored. With 200 clean rounds instead of 100, a "yes" no longer showed that a round on other servers leaves the bound unchanged. Each row now asserts the bound |
+| `AttemptDeadlineTest.coversTheExtensionOfARestore` (ccd64829) | Stricter. The old test required a deadline beyond promise K20. The timeout is now exact before, during and after an extension |
+| `PostgresqlDialectTest.abandonedLockWaitersDoNotRuleOutZeroLoss` (c451168f) | Stricter, and the old test was wrong: another test requires a refusal for the same 100 open connections. It now closes them, and also requires the retry's ack. Both tests now connect through `database.endpoint` only |
+| `ConnectionReserveTest.simultaneousCancelsStayWithinTheReserve` (8cff87bf, ef5c1fa8) | Stricter. The limit is unchanged, and the assertion on each cancel moved from a pool's thread, where it could not fail the test |
+| `MysqlConnectorTest.logReaderAnswersAnEd25519Challenge` (00dd77c1) | Stricter: 64 bytes instead of any byte. It does not verify the signature |
+| `FaultStepsTest.promoteStepLeavesTheNextTermsToAManagerThatCannotReachTheTarget` (45141e1c) | Weaker, by intent: its term of 102 [caused a loss](bug-promote-term-causes-loss.md). The same scenario now forbids a higher term than the election's, and distinct terms are the expected failure `promote-shares-term` |
+| `CampaignPoolTest.lossCountsAgainstTheSameServersUnderAnotherObservedReplication` (33d1ebd6) | Stricter. One row expected a false "yes", and now has other servers. That case is the expected failure `restated-mode-splits-plan` |
+| `PostgresqlDialectTest.commitLevelsOfOtherDatabasesAndRolesAreObserved` (7922414d) | Reversed with the [change that it tested](bug-unobserved-commit-level-defaults.md), and as strict as 611f676a. The whole observation must stay equal, for one of the three former defaults |
+| The other changed tests, fixtures and fakes | As strict or stricter: added cases, constructor arguments, helpers, and fakes whose defaults keep their behaviour |
+
+**Pinned seeds.** 6ec81330 changed no seed, but gave at least 33 of the 40 seeds in `ShortSimulationTest` another trial or campaign. For 19 of them, the
+seed's fix was undone on builds before and after that commit. The other 14 were not tried.
+
+| Without its fix | Seeds |
+|---|---|
+| Fails before and after | 3,194,743; 3,355,248; 3,386,723; 3,480,638; 5,021,966; 5,026,094; 5,400,126; 5,523,053; 5,532,326; 8,356,388 |
+| Passed already before | 86,482; 2,300,833; 3,158,498; 3,399,263; 3,416,958. Only their commits' changes to the rules and the controller were undone |
+| Fails only before: weaker, and restored | Campaign 130,488, by `DirectedSimulationTest.unreadRoundKeepsItsBoundsAfterTheLossOfAWorker`, of whose 12 trials 3 break the same invariant without the fix. 5,354,128, by a new test in `GroundTruthTest`, which already covered 8,070,021 |
+| Fails only before: weaker | Campaign 103,783. It guarded the simulated truth (`TrialEnvironment.listPrimaries`), and no production code |
