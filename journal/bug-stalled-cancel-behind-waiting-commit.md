@@ -10,7 +10,9 @@ clients' cancels acknowledged 6 writes that were lost. That fix introduced this 
 **Fix, in part.** Before a step of a fault with hooks, a wait that outlasts `load.timeout` is no evidence of load if the clients cancel, except on MySQL, where that is no ack.
 Two cases of `ExternalWindowTest.waitBeyondTheClientsTimeoutShowsNoLoadIfTheyCancel` failed without it.
 
-**Cost.** None for a round whose cancels arrive, because it has acks.
+**Rerun.** The tester's case is `insufficient_acks`.
+
+**Cost.** Cancels come in bursts, so a round with load can have that reason too, as before the first fix. The tester's was still a `loss` of 4 writes.
 
 **What remains** (`stalled-cancel-behind-waiting-commit`). `IdlePrimaryWatch` accepts any wait in a fault without hooks. It could require an ack after
 `load.timeout` where a cancel gives one. That was not tried, for lack of time to test it against routers and partitions that drop the cancels.
