@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -60,7 +61,7 @@ class EvidenceRulesTest {
   private boolean faultMarked = true;
   private long stalledCount;
   private long sentAtPromotion = 9_000;
-  private long effectsEndMillis = 9_000;
+  private Long effectsEndMillis = 9_000L;
   private RangeSet.Range acksAfterFault = new RangeSet.Range(9_001, 20_000);
   private String readNode = NEW;
 
@@ -283,10 +284,21 @@ class EvidenceRulesTest {
 
   @Test
   void settleTimeStartsWhenTheLastEffectEnds() {
-    effectsEndMillis = 16_000;
+    effectsEndMillis = 16_000L;
     assertThat(findReasons()).isEmpty();
-    effectsEndMillis = 16_001;
+    effectsEndMillis = 16_001L;
     assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED);
+  }
+
+  @Test
+  void effectThatNeverEndedIsNotBlamedOnTheSettledPrimary() {
+    effectsEndMillis = null;
+
+    assertThat(findReasons()).containsKey(Reason.NOT_SETTLED);
+    String reasons = findReasons().toString();
+    KnownIssue.expectFailure(
+        "failed-restart-blames-primary",
+        () -> assertThat(reasons).doesNotContain("was not the only primary"));
   }
 
   @Test
@@ -437,7 +449,7 @@ class EvidenceRulesTest {
   @ParameterizedTest
   @CsvSource({"11999, true", "12000, false"})
   void clientsMustStayConnectedUntilTheEffectsEnd(long stallMillis, boolean expected) {
-    effectsEndMillis = 12_000;
+    effectsEndMillis = 12_000L;
     harnessSteps.add(createStep("stall", "link-stall", stallMillis, List.of("worker-1")));
 
     assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);

@@ -83,6 +83,14 @@ class ShortSimulationTest {
   }
 
   @Test
+  void finalFindingOfAReplacedControllerHasTheReasonsOfTheResult() {
+    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(8_429_778));
+
+    KnownIssue.expectFailure("stale-final-finding", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("FINDINGS_AGREE_WITH_RESULT");
+  }
+
+  @Test
   void roundThatEndsOnADeposedPrimaryListsOnlyTrueLoss() {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(8_070_021));
   }
