@@ -7,11 +7,11 @@ One of three trials, whose primary was idle for 5 s before its partition, was `z
 
 **Cause.** The heartbeat ignored the denied call, and so was flushed only every 10 s.
 
-**Fix.** After a denial, one transaction at `synchronous_commit = local` creates and drops the view `lossmeter_heartbeat`. That needs only the privilege
-with which set-up created the probe table, and no other session sees the view. If it fails too, the heartbeat counts as not sent. Both reruns were `insufficient_acks`.
+**Fix.** A denied call fails the heartbeat, so it counts as not sent and dates no partition. This was not run again as a real trial.
 
-**Rejected.** A write to the probe table: the hook that stops the load may have locked it or revoked its privileges.
+**Failed attempt.** After a denial, one transaction created and dropped a view. Five real trials were then `insufficient_acks`, but that fires an existing
+cluster's event triggers, and a trial may write only to its own table. That table cannot serve either, because a hook may have locked it.
 
-**Cost.** On such servers, up to ten such transactions a second while acks are missing. They leave dead catalog rows and fire event triggers.
+**Cost.** Such a server has no heartbeat, like MySQL, so `slow-partition-hook` and `overstated-detection-timeout` apply to it.
 
-**Test.** `PostgresqlReplicationTest.heartbeatIsFlushedWithoutThePrivilegeToEmitAMessage` failed without the fix.
+**Test.** `PostgresqlReplicationTest.heartbeatFailsWithoutThePrivilegeToEmitAMessage` failed without the fix.

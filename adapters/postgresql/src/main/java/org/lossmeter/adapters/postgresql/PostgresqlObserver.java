@@ -1,7 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -13,7 +12,6 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
-import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.recording.observation.LinearLog;
@@ -25,8 +23,8 @@ import org.lossmeter.settings.Role;
 import org.postgresql.util.PSQLState;
 
 /**
- * The administration that changes no role, which is all that an attached cluster gets. It writes
- * rows to the attempt's table only. Thread-safe.
+ * The administration that changes no role, which is all that an attached cluster gets. It writes to
+ * the attempt's table only. Thread-safe.
  */
 class PostgresqlObserver implements ClusterObserver {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -55,18 +53,6 @@ class PostgresqlObserver implements ClusterObserver {
    */
   private static final String FLUSH_QUERY =
       "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'lossmeter', '')";
-
-  /**
-   * One transaction that needs only the privilege with which the probe table was created. It does
-   * not use that table, because a hook may have locked it or revoked its privileges.
-   */
-  private static final String FALLBACK_FLUSH_QUERY =
-      """
-      SELECT set_config('synchronous_commit', 'local', true);
-      CREATE VIEW lossmeter_heartbeat AS SELECT; DROP VIEW lossmeter_heartbeat
-      """;
-
-  private static final String MISSING_PRIVILEGE_SQL_STATE = "42501";
 
   final AttemptPlan plan;
   final List<String> nodes;
@@ -149,20 +135,9 @@ class PostgresqlObserver implements ClusterObserver {
         STATUS_TIMEOUT,
         session -> {
           if (session.queryRow(HEARTBEAT_QUERY).getLong("delayed") == 1) {
-            flushWal(session);
+            session.executeStatement(FLUSH_QUERY);
           }
         });
-  }
-
-  private static void flushWal(SqlSession session) throws SQLException {
-    try {
-      session.executeStatement(FLUSH_QUERY);
-    } catch (SQLException e) {
-      if (!MISSING_PRIVILEGE_SQL_STATE.equals(e.getSQLState())) {
-        throw e;
-      }
-      session.executeStatement(FALLBACK_FLUSH_QUERY);
-    }
   }
 
   @Override

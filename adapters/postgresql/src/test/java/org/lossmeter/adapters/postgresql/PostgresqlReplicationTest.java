@@ -129,7 +129,7 @@ class PostgresqlReplicationTest {
 
   /** The account is no superuser, so a function without privileges shadows the built-in one. */
   @Test
-  void heartbeatIsFlushedWithoutThePrivilegeToEmitAMessage() throws IOException {
+  void heartbeatFailsWithoutThePrivilegeToEmitAMessage() throws IOException {
     startCluster("database.settings.wal_writer_delay=10s");
     String sql =
         """
@@ -142,10 +142,11 @@ class PostgresqlReplicationTest {
       pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(sql));
     }
 
-    assertHeartbeatsAreFlushed();
-
-    assertThat(queryText(NODE_1, "SELECT count(*) FROM pg_views WHERE schemaname = 'public'"))
-        .isEqualTo("0");
+    try (PostgresqlObserver observer = new PostgresqlObserver(cluster.getContext())) {
+      assertThatThrownBy(() -> observer.sendHeartbeat(NODE_1))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("pg_logical_emit_message");
+    }
   }
 
   private void assertHeartbeatsAreFlushed() throws IOException {
