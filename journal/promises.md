@@ -13,10 +13,10 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | B4 | A built-in primary-replica database has switchable async, semi-sync and sync replication. | Built-in async, semi-sync and sync, with 3, 4, 5 and 7 nodes. Ran async, semi-sync and sync with 2 to 7 nodes under the tap | 11a4a526, 811da74a | held |
 | B5 | Many nodes run per machine, and large trials use up to 1,000 machines. | Only planning with 1,000 aliases of one agent, and inventories of 10,000 hosts | dfb6ab41 | untested on many machines |
 | B6 | Every write has a client ID and sequence number; a replicated ledger outside the database is reconciled with the new primary's state and log. | A wire tap against `outcomes.csv` and the counts. Compared state.csv and outcomes.csv with the tap and a dump | 11a4a526, 811da74a | held |
-| B7 | A write counts as acknowledged only once its ack is durable on a majority of ledger nodes. | A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Checked every recorded ack against the wire while ledger nodes (of 3 and 5) were killed, damaged and cut off. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
-| B8 | Acks that a crashed client never recorded are reported as uncovered, never as safe, also when the ledger lags. | Workers killed, stopped for 40 s, or cut off from the controller. Killed and paused workers; every wire ack was recorded or uncovered. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, 9d845424, dfb6ab41 | held |
-| B9 | Every issued write is classified exactly once: present, lost or indeterminate. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. The scripts of the first independent testers. Checked that each sent write has one outcome, and that classes and rounds sum. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | fixed |
-| B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | fixed |
+| B7 | A write counts as acknowledged only once its ack is durable on a majority of ledger nodes. | A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Checked every recorded ack against the wire while ledger nodes (of 3 and 5) were killed, damaged and cut off. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41, 332d51a2 | held |
+| B8 | Acks that a crashed client never recorded are reported as uncovered, never as safe, also when the ledger lags. | Workers killed, stopped for 40 s, or cut off from the controller. Killed and paused workers; every wire ack was recorded or uncovered. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 811da74a, 9d845424, dfb6ab41, 332d51a2 | held |
+| B9 | Every issued write is classified exactly once: present, lost or indeterminate. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. The scripts of the first independent testers. Checked that each sent write has one outcome, and that classes and rounds sum. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41, 332d51a2 | fixed |
+| B10 | A write that exists on the new primary is never reported lost. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. Checked that each lost write was missing from a dump of a primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41, 332d51a2 | fixed |
 | B11 | Loss windows are per-client sequence numbers relative to the fault, unaffected by clock skew of 5 to 50 ms. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). Compared offsets with markers.csv (no clock skew applied) | 11a4a526, 811da74a | held |
 | B12 | Reprocessing a recorded trial produces identical numbers. | `analyze` against `result.json` after each tapped trial. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. Compared analyze with result.json after each tapped trial. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 414560f1, 811da74a, dfb6ab41 | held |
 | B13 | A trial whose ledger lost its majority is marked invalid rather than reported. | Majority stopped during the load, final read and recording; killed during the recording. Killed two ledger nodes, or paused them for 4 s, at the seal, final read and recording. Ledger nodes stopped briefly or for long, and killed | 11a4a526, 811da74a, 1e6596a1 | fixed |
@@ -25,35 +25,35 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | B16 | The system itself is written in Java. | Listed the sources: all are Java, except the launchers and two helper scripts | dfb6ab41 | held |
 | C1 | The guarantees hold while harness processes crash, pause, lose power or are partitioned. | Partitions of workers, controller and ledger nodes; kills and pauses at the seal, final read and recording. Stalled the ledger after the promotion, paused the routers, and paused the controller between steps and at a read | 11a4a526, 811da74a | fixed |
 | C2 | Outcomes come only from the sealed ledger; an entry is committed when a majority has fsynced it and all earlier entries. | A wire tap against `outcomes.csv` and the counts. Damaged and restarted ledger nodes one at a time under the tap | 11a4a526, 811da74a | held |
-| C3 | A worker sends only reserved sequence numbers, and a restarted client gets a new ID. | A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. The tap saw no unissued identity, and none twice without load.retries. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
-| C4 | Every reply that reached a client's socket is an outcome; a possibly discarded reply is uncovered. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared wire replies with outcomes on all six databases, with retries, cancels and transfers. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
+| C3 | A worker sends only reserved sequence numbers, and a restarted client gets a new ID. | A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. The tap saw no unissued identity, and none twice without load.retries. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41, 332d51a2 | held |
+| C4 | Every reply that reached a client's socket is an outcome; a possibly discarded reply is uncovered. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. A wire tap against `outcomes.csv` and the counts. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared wire replies with outcomes on all six databases, with retries, cancels and transfers. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41, 332d51a2 | held |
 | C5 | A killed worker normally leaves under 100 ms of traffic uncovered; loss of its machine adds at most `n + 4 sqrt(c n) + 8 c` numbers. | A killed worker left 50 ms uncovered; without its marks file, 755 numbers of at most 862 | 811da74a | broken: `slow-writes-uncovered` |
 | C6 | Loss of a ledger minority, or of its machine, changes no verdict and costs no round. | Five ledger nodes: two cut off with the controller, two killed at the seal, single nodes with damaged disks. Cut the power of two of five ledger nodes, and killed one ledger machine's agent | 11a4a526, 811da74a | held |
 | C7 | A ledger majority that is down at once, or out of contact for `ledger.quorum_timeout`, gives `ledger_majority_lost`, even if all nodes return. | Majority stopped during the load, final read and recording; killed during the recording. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. Killed or paused a ledger majority in three phases. Ledger nodes stopped briefly or for long, and killed | 11a4a526, 01941ead, 811da74a, 1e6596a1 | fixed |
 | C8 | A shorter pause or partition, or a disk stall on a ledger majority, leaves the trial valid. | Disk stall on all ledger nodes, with and without a duration. Paused a majority for 1.5 s, cut it for 1.2 s and for 7 of 10 s, and stalled its disks for 8 s | 11a4a526, 811da74a | fixed |
 | C9 | A restarted ledger node drops entries from its first damaged record, and catches up before it votes. | Five ledger nodes: two cut off with the controller, two killed at the seal, single nodes with damaged disks. Truncated, flipped, emptied and rolled back ledger.log before restarts | 11a4a526, 811da74a | held |
-| C10 | A write in the new primary's state is present; an acknowledged one in neither state nor log is lost; all others are indeterminate. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared the lost list with acks that the final dump lacked. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | held |
+| C10 | A write in the new primary's state is present; an acknowledged one in neither state nor log is lost; all others are indeterminate. | 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. Lost writes against the dumps, also with rounds. A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared the lost list with acks that the final dump lacked. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41, 332d51a2 | held |
 | C11 | Writes are compared by identity, after the primary has applied its own log. | Lost writes against the dumps, also with rounds. The scripts of the first independent testers. Ran apply-lag with apply_backlog false on the built-in database and MySQL under the tap | 11a4a526, 811da74a | fixed |
-| C12 | The true loss lies within the bounds: lower = lost; upper adds acknowledged log-only, uncovered absent, and acks an unverified primary may have lacked. | Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. True loss against the bounds. Controller killed in the phase `recording`: 115 lost writes as on the tap. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. The tap's true loss was within the trial's bounds in every valid trial. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 7f13eb76, 414560f1, 11a4a526, 01941ead, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41 | fixed |
+| C12 | The true loss lies within the bounds: lower = lost; upper adds acknowledged log-only, uncovered absent, and acks an unverified primary may have lacked. | Overlapping findings of a killed campaign of 11a4a526. 47 random trials on PostgreSQL, MariaDB and MySQL; 25 had a failover or recovery, 8 lost writes. True loss against the bounds. Controller killed in the phase `recording`: 115 lost writes as on the tap. 12 random double-failover schedules (built-in, Redis, Sentinel) with a tap and dumps; a directed restart beside the successor. The scripts of the first independent testers. The tap's true loss was within the trial's bounds in every valid trial. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A deposed Redis master that Sentinel elected again | 7f13eb76, 414560f1, 11a4a526, 01941ead, 6139edd5, c9a7af62, 811da74a, 9d845424, dfb6ab41, 332d51a2 | fixed |
 | C13 | Unanswered writes affect neither bound. | 2,269 unanswered writes left the bounds at 13 to 13. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 811da74a, dfb6ab41 | held |
 | C14 | Each client's `before` and `after` markers enclose the fault; offsets count from `before` of the step `fault`; a missed marker gives ranges without offsets. | Offsets against markers; markers against the instant in /proc (built-in power cut, PostgreSQL pause). A wire tap and dumps on 9 stock presets with varied rounds (72 rounds), and on the random schedules. Compared each lost write's offset with its marker (the true instant was not checked) | 11a4a526, 6139edd5, 811da74a | held |
 | C15 | The first matching verdict applies: `invalid` (exit code 4), `loss` (3), `inconclusive` (5), `zero_loss` (0). | Verdicts of the trials above; invalid results have no counts. Checked verdicts against counts and reasons (not the exit codes). A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, dfb6ab41 | held |
 | C16 | `no_primary`, `multiple_primaries`, `final_read_failed`, `recording_damaged`, `harness_failed` and `deadline_missed` each give `invalid` without counts. | Verdicts of the trials above; invalid results have no counts. Caused no_primary and harness_failed; neither had counts | 11a4a526, 811da74a | held |
-| C17 | `zero_loss` needs load at the fault, an effect of every step, a failover and one settled primary; no error, timeout, rerun or missing observation leads to it. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Workers stopped before and after the marker of the step `fault`. The scripts of the first independent testers. Got zero_loss without load by a ledger stall, paused routers and conditions.timeout_share, and after a controller pause. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. Load stopped by a proxy around pauses, fallbacks and switchovers; about 100 ordinary rounds | 11a4a526, 01941ead, 6139edd5, 414560f1, 811da74a, dfb6ab41, 17313116 | broken: `overstated-detection-timeout`, `client-stall-behind-waiting-commit`, `step-masks-idle-primary` |
+| C17 | `zero_loss` needs load at the fault, an effect of every step, a failover and one settled primary; no error, timeout, rerun or missing observation leads to it. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Workers stopped before and after the marker of the step `fault`. The scripts of the first independent testers. Got zero_loss without load by a ledger stall, paused routers and conditions.timeout_share, and after a controller pause. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. Load stopped by a proxy around pauses, fallbacks and switchovers; about 100 ordinary rounds. Idle primaries under Sentinel, stages, skew, two primaries and stalled cancels | 11a4a526, 01941ead, 6139edd5, 414560f1, 811da74a, dfb6ab41, 17313116, 332d51a2, 7ee9440b | broken: `overstated-detection-timeout`, `client-stall-behind-waiting-commit`, `step-masks-idle-primary`, `stalled-cancel-behind-waiting-commit` |
 | C18 | Each of the thirteen inconclusive reasons in any round prevents a trial's `zero_loss`. | `disk-full` exits are planned; a corruption exit and SIGKILL in the restore are unplanned. SIGHUP to a node that the restore starts. No trial with a reason in any round was zero_loss. A backend and a postmaster killed under Patroni | 01941ead, 811da74a, 9d845424 | broken: `transient-setting-change`, `exit-during-patroni-transition` |
-| C19 | Under 90% acks in the 5 s before the first step gives `insufficient_acks`; under 97% offered load gives `under_load`. | All ledger nodes paused between the marker and an ack-triggered kill: `under_load`. Workers stopped before and after the marker of the step `fault`. Paused and killed workers before the promotion | 01941ead, 6139edd5, 414560f1, 811da74a | fixed |
-| C20 | A round is `fault_missed` unless every trigger fired and every step had an observed effect on each target. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full` | 11a4a526, 01941ead | fixed |
+| C19 | Under 90% acks in the 5 s before the first step gives `insufficient_acks`; under 97% offered load gives `under_load`. | All ledger nodes paused between the marker and an ack-triggered kill: `under_load`. Workers stopped before and after the marker of the step `fault`. Paused and killed workers before the promotion. Idle primaries under Sentinel, stages, skew, two primaries and stalled cancels | 01941ead, 6139edd5, 414560f1, 811da74a, 332d51a2, 7ee9440b | broken: `stalled-cancel-behind-waiting-commit` |
+| C20 | A round is `fault_missed` unless every trigger fired and every step had an observed effect on each target. | Recorded step times against their real effect. Delayed link, then SIGKILL: built-in, and Redis against a tap. Delayed link, then `disk-full`. Lasting link faults and restarts under one Sentinel | 11a4a526, 01941ead, 332d51a2 | fixed |
 | C21 | Ten anomalies are detected: `log_only`, `state_only`, `reappeared`, `disappeared`, `duplicate`, `unexpected`, `corrupt`, `rejected_present`, `torn_transfer`, `damaged_node`. | An account changed with psql during round 1 of 2. One older row changed inside a valid frame on a middle round's primary (3 runs); one inverted byte in a running primary's state. Killed a node while the restore started it: false damaged_node | 11a4a526, 01941ead, 811da74a | fixed |
-| C22 | Every primary that may have acknowledged a write is verified, or the round is `unread_primary` with a raised upper bound. | True loss against the bounds. Restarts beside a successor, paused successors. Paused an unread MariaDB primary until a failback: unread_primary with a sufficient bound. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41 | fixed |
-| C23 | An acknowledged write that any read lacks stays lost; the final read decides unanswered and rejected writes. | Lost writes against the dumps, also with rounds. Checked lost writes against every dump over three rounds. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, 9d845424, dfb6ab41 | held |
+| C22 | Every primary that may have acknowledged a write is verified, or the round is `unread_primary` with a raised upper bound. | True loss against the bounds. Restarts beside a successor, paused successors. Paused an unread MariaDB primary until a failback: unread_primary with a sufficient bound. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A deposed Redis master that Sentinel elected again | 11a4a526, 6139edd5, 811da74a, 9d845424, dfb6ab41, 332d51a2 | fixed |
+| C23 | An acknowledged write that any read lacks stays lost; the final read decides unanswered and rejected writes. | Lost writes against the dumps, also with rounds. Checked lost writes against every dump over three rounds. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers. A wire tap on 35 trials of the built-in database, Redis and Valkey | 11a4a526, 811da74a, 9d845424, dfb6ab41, 332d51a2 | held |
 | C24 | A round's read counts the older rows and reads all of them if the count differs; a read that lacks a cut or overlaps a promotion is ignored. | One older row changed inside a valid frame on a middle round's primary (3 runs); one inverted byte in a running primary's state. Wiped restarting primaries so that older rows vanished (built-in, PostgreSQL, Redis). A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 01941ead, 811da74a, dfb6ab41 | held |
 | C25 | Until a round's read ends, lossmeter does not fence, demote or repair a node for the failover tool. | In one trial with three Sentinels, the Redis logs attribute every role change to a Sentinel | 811da74a | held |
 | C26 | Rounds end early on a failed read or restore, no single primary, a promotion between rounds, or step failures in three consecutive rounds; earlier results stay. | A MySQL restore that timed out. The scripts of the first independent testers. Failed restores ended the rounds and kept earlier results. A MariaDB backlog that needs over 12 minutes | 11a4a526, 811da74a, d9747217 | fixed |
 | C27 | An unplanned event affects only the rounds that it overlaps. | Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. A kill during the restore made the finished round unresolved | c9a7af62, 11a4a526, 811da74a | fixed |
 | C28 | A replaced controller skips finished stages; a round whose steps it interrupts is never `zero_loss`. | Controller killed at the seal, final read and recording, or stopped for 35 s. Controller killed in the phase `recording`: 115 lost writes as on the tap. `duration_from` with a link stall, a pause, no promotion and a killed controller. Killed the controller during steps and at the seal, final read and recording. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes | 11a4a526, 01941ead, 414560f1, 811da74a, 9d845424 | fixed |
-| C29 | The twelve `all` presets and eight `extended` presets act as tabulated; only the marked ones accept a recovery. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL. Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni. Presets with a fallback timeout of 1 h or 2 h are refused. 19 presets on real servers | 11a4a526, 6139edd5, 811da74a, dfb6ab41 | fixed |
+| C29 | The twelve `all` presets and eight `extended` presets act as tabulated; only the marked ones accept a recovery. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL. Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni. Presets with a fallback timeout of 1 h or 2 h are refused. 19 presets on real servers. Lasting link faults and restarts under one Sentinel | 11a4a526, 6139edd5, 811da74a, dfb6ab41, 332d51a2 | fixed |
 | C30 | With several rounds, five in six draw an applicable variation from the seed, and no round damages more than one disk. | Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni | 6139edd5 | held |
-| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason | 11a4a526, 414560f1, 811da74a | broken: `power-cut-delays-survivor`, `replica-confirms-during-power-cut`, `async-power-cut-completes-fsync` |
+| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason. Four `promote` schedules | 11a4a526, 414560f1, 811da74a, 7ee9440b | broken: `power-cut-delays-survivor`, `replica-confirms-during-power-cut`, `async-power-cut-completes-fsync`, `promote-shares-term` |
 | C32 | A step that the database or machine cannot apply is refused before any trial starts. | Disk steps on a Sentinel; `wait_count` on the built-in database; two changes of one setting | 11a4a526 | fixed |
 | C33 | A process killed by `harness_faults` restarts unless `auto_restart: false`; the controller always restarts. | A worker killed by `harness_faults` | 11a4a526 | held |
 | C34 | `seed` determines the draws and the load; `fault.replay_round` runs only that round's draw. | fault.replay_round 3 gave round 3's draw and targets (the load's draws were not compared) | 811da74a | held |
@@ -63,7 +63,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C38 | A repointed node lists removed records in `truncated-term-*.csv`, keeping 64 MiB and always the latest file. | The truncated-term files listed exactly the 3,120 lost writes (the 64 MiB limit was not reached) | 811da74a | held |
 | C39 | The built-in manager fences, awaits a quorum, promotes and repoints; under safe settings a restarted built-in node has no vote until it has caught up or all nodes report. | 21 varied rounds of safe semi-sync and sync, with 4 and 5 nodes. Two damaged disks with a catching-up replica (empty, corrupt, restarted again; one `sync` run with a snapshot), against a client tap. 4 runs: 3 `zero_loss`, 1 `no_primary`, no true loss. A fifth (semi-sync, snapshot) never reached its fault. A catching-up replica, and a torn, corrupt or empty primary disk. The scripts of the first independent testers. Five nodes, with the manager killed at the fault | 11a4a526, 01941ead, 6139edd5, 1e6596a1 | fixed |
 | K1 | A campaign runs profiles x faults x repeats, up to 100,000 trials; each profile and fault runs once before any repeat. | Plan order with two faults of one type; a plan of 100,000 trials (none run) | 11a4a526 | fixed |
-| K2 | The answer is `no` if an acknowledged write was lost or is only in the log, even in an invalid attempt. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. An attempt directory restored from a backup after a clean round. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. A later round's loss after an uncovered round, with the agent unreachable at the first resume. Losing rounds, then: agent paused 70 s; agent disk full; agent and coordinator killed. One run each. The scripts of the first independent testers. Partitioned the coordinator from agents that then committed a loss. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]`. Pooled nights with changed or unreadable settings, with losses and unresolved rounds | 7f13eb76, 414560f1, 01941ead, 11a4a526, 811da74a, 9d845424, dfb6ab41, d9747217 | broken: `backup-on-another-machine` |
+| K2 | The answer is `no` if an acknowledged write was lost or is only in the log, even in an invalid attempt. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. An attempt directory restored from a backup after a clean round. Ledger majority killed in the phase `recording`: invalid, with 120 lost writes as on the tap. A later round's loss after an uncovered round, with the agent unreachable at the first resume. Losing rounds, then: agent paused 70 s; agent disk full; agent and coordinator killed. One run each. The scripts of the first independent testers. Partitioned the coordinator from agents that then committed a loss. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]`. Pooled nights with changed or unreadable settings, with losses and unresolved rounds. A losing campaign interrupted in 32 ways; pools of changed servers | 7f13eb76, 414560f1, 01941ead, 11a4a526, 811da74a, 9d845424, dfb6ab41, d9747217, 332d51a2, a5eaa469, 7ee9440b | broken: `backup-on-another-machine`, `restated-mode-splits-plan` |
 | K3 | `yes` needs every fault's bound at the target (1%), at least one without recoveries, no unresolved round, and passed controls and calibrations. | Bound threshold is right (63% against 64%), but both finds give "yes" beside an unread loss. Pooled nights with different node files, faults and backups. Pooled server variants with a killed losing night; a profile with `faults: [none, kill-9]`. Pooled nights with changed or unreadable settings, with losses and unresolved rounds | 811da74a, 9d845424, dfb6ab41, d9747217 | fixed |
 | K4 | Anything else is `not_yet`, including an unreadable server setting or a format 1 recording; the report estimates the nights needed. | Checked not_yet, and the forecast of 296 failovers and 99 nights after 3 rounds | 811da74a | fixed |
 | K5 | The bound is one-sided 95% Clopper-Pearson, per round and per trial: 25 clean rounds give 11.3%, 59 give 5%, 299 give 1%. | Compared the bounds of 1, 2 and 3 clean rounds, and the total of 299, with the formula | 811da74a | held |
@@ -75,9 +75,9 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | K11 | On SIGINT, SIGTERM or the deadline, attempts get 2 minutes to finish their round, use no rerun, and the process exits within 4 minutes. | SIGTERM before the fault and after a round of a campaign. SIGHUP by closing the terminal (exit in 6 s); SIGTERM with the agent paused (17 s). Resumed a killed campaign with --deadline 1s while its attempt ran | 414560f1, 11a4a526, 811da74a | fixed |
 | K12 | After SIGINT or SIGTERM, `trial` exits with 3 or 5, not 4. | SIGTERM to a trial in round 2 gave exit code 5 | 811da74a | held |
 | K13 | `--deadline` starts no trial that would end later; `--parallel` limits concurrent trials. | --deadline 1s started none of 20 trials; --parallel was not exercised, since only one trial fits on 3 cores | 811da74a | held |
-| K14 | `--dry-run` checks settings and server files, and prints cores, memory, disk and hours. | `--dry-run` with 100,000 trials and invalid option values | 11a4a526 | held |
+| K14 | `--dry-run` checks settings and server files, and prints cores, memory, disk and hours. | `--dry-run` with 100,000 trials and invalid option values. A short settle time under Patroni | 11a4a526, 332d51a2 | fixed |
 | K15 | `--resume` is safe to repeat after a crash, keeps the seed, and needs the same trials, build and host names. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` without the inventory. `--resume` of a remote campaign without `--inventory`. `--resume` from a backup taken during the load, after the campaign ended. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups. A losing campaign killed at seven stages, pooled before and after `--resume`; five nights on three agents | 414560f1, 11a4a526, 9d845424, dfb6ab41, 3564f8f3 | broken: `archived-parent` |
-| K16 | When the coordinator is killed, local trials stop, remote ones continue, and `--resume` collects them. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` while the agents of an uncollected loss are down. `--resume` of a remote campaign without `--inventory`. Plain --resume collects a running attempt; the advised --deadline 1s discards its finished rounds. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups. A losing campaign killed at seven stages, pooled before and after `--resume`; five nights on three agents | 414560f1, 7f13eb76, 11a4a526, 811da74a, 9d845424, dfb6ab41, 3564f8f3 | broken: `unattended-lease-expires` |
+| K16 | When the coordinator is killed, local trials stop, remote ones continue, and `--resume` collects them. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. `--resume` while the agents of an uncollected loss are down. `--resume` of a remote campaign without `--inventory`. Plain --resume collects a running attempt; the advised --deadline 1s discards its finished rounds. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups. A losing campaign killed at seven stages, pooled before and after `--resume`; five nights on three agents. `verify` of a killed campaign with an uncollected attempt | 414560f1, 7f13eb76, 11a4a526, 811da74a, 9d845424, dfb6ab41, 3564f8f3, 332d51a2 | broken: `unattended-lease-expires` |
 | K17 | `--resume` with an empty directory rebuilds the campaign from the agents and fences the old coordinator. | Rebuild in a new directory after SIGTERM, an agent's restart and SIGKILL. Two live coordinators; then a resume of the fenced one. The scripts of the first independent testers. Paused a coordinator, rebuilt elsewhere, continued the first; it was fenced and the loss counted once. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. Nine campaigns on five agents with random kills, wiped directories and restored backups | 414560f1, 11a4a526, 811da74a, 9d845424, dfb6ab41 | broken: `rebuild-without-any-copy`, `expired-night-not-rebuilt` |
 | K18 | `--resume` refuses if a recording is damaged, or one with a finding was deleted. | `--resume` while the agents of an uncollected loss are down. `--resume` on a stale copy of a remote campaign; `status` and `report` without `round-findings/`. An attempt directory restored from a backup after a clean round. `--resume` with a damaged `SHA256SUMS`. Nine campaigns on five agents with random kills, wiped directories and restored backups | 7f13eb76, 414560f1, 11a4a526, dfb6ab41 | fixed |
 | K19 | A full output volume or a dead local agent gives exit code 1, and `--resume` continues. | SIGKILL, SIGHUP, SIGTERM and agent death, each followed by `--resume`, local and remote, while polling `status` and `report`. Output volume with 20 to 420 KiB free during collection (13 sizes), then resume and verify. Filled a tmpfs output volume with local and remote agents; exit code 1, then --resume worked | 414560f1, 11a4a526, 811da74a | held |
@@ -99,21 +99,21 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | A4 | MySQL error 1290 and SQLSTATE 25006 are rejections; a PostgreSQL success with a warning is an ack. | A wire tap trials with `close`, `cancel` and `both`; cancels under TLS on PostgreSQL, Patroni and MariaDB. PostgreSQL with 25006 errors and cancelled commits, against the tap | 11a4a526 | held |
 | A5 | Refused: `sync` on MariaDB, and `failover.restart_as_primary` on MySQL and MariaDB. | Requested each listed setting | 811da74a | held |
 | A6 | Refused on PostgreSQL with the built-in manager: `fallback_timeout`, `apply_backlog: false`, and `switchover` under `sync`. | Requested each listed setting | 811da74a | held |
-| A7 | Refused on Redis and Valkey: `fallback_timeout`, `apply_backlog: false`, `apply-stall`, and with one Sentinel, link faults between nodes after a failover. | Requested each listed setting and step | 811da74a | held |
+| A7 | Refused on Redis and Valkey: `fallback_timeout`, `apply_backlog: false`, `apply-stall`, and with one Sentinel, link faults between nodes after a failover. | Requested each listed setting and step. Lasting link faults and restarts under one Sentinel | 811da74a, 332d51a2 | fixed |
 | A8 | Refused on real servers: `disk-delay`, `disk-full`, `wipe: corrupt`, and `disk-stall` with `signal` or `power-cut`. | Requested the four step kinds on MySQL (disk-stall with signal only) | 811da74a | held |
 | A9 | `sentinel-quorum` runs three Sentinels with quorum 2, settled only when all answer and agree. | One sentinel-quorum kill-9 trial with TLS; disagreeing Sentinels not tried | 811da74a | held |
 | A10 | Patroni performs every failover, with three etcd members and HAProxy; cascading replicas and `nofailover` on the first node are refused. | Ran the Patroni walkthrough, and files with nofailover and replicatefrom | 811da74a | held |
 | A11 | The `namespace` back end refuses delays, bandwidth limits, `replica-lag` and `apply-lag`. | Requested link-limit, replica-lag and apply-lag with namespace | 811da74a | held |
-| A12 | `my.cnf`, `postgresql.conf`, `redis.conf`, `patroni.yml` and `sentinel.conf` run unedited; later files, then `database.settings`, override earlier ones. | About 85 dry runs, refusals compared with 11a4a526; 7 trials on stock or near-stock files of Debian, PostgreSQL and Patroni, and a small my.cnf. Dry-ran about 50 realistic files, and compared a plugin-load list with a real mysqld. `init_file` with aliases and session variables | 7f006d29, 811da74a, d9747217 | fixed |
+| A12 | `my.cnf`, `postgresql.conf`, `redis.conf`, `patroni.yml` and `sentinel.conf` run unedited; later files, then `database.settings`, override earlier ones. | About 85 dry runs, refusals compared with 11a4a526; 7 trials on stock or near-stock files of Debian, PostgreSQL and Patroni, and a small my.cnf. Dry-ran about 50 realistic files, and compared a plugin-load list with a real mysqld. `init_file` with aliases and session variables. A replica's file on Redis 6.2 | 7f006d29, 811da74a, d9747217, 332d51a2 | fixed |
 | A13 | With server files, `replication.*` is observed, the weakest node decides, and a disagreeing stated value is refused. | Disagreeing stated values are refused, but a file that really runs async is observed as semi-sync. A moved data directory beside a stale `postgresql.auto.conf` | 811da74a, dfb6ab41 | fixed |
 | A14 | The report lists each required setting change with both values, and each isolation change by name. | Read the changed and replaced settings in both walkthroughs' output | 811da74a | held |
-| A15 | Unknown names, invalid values, Galera, Group Replication, Citus and Redis Cluster are refused before any trial. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists | 7f006d29 | held |
+| A15 | Unknown names, invalid values, Galera, Group Replication, Citus and Redis Cluster are refused before any trial. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. A short settle time under Patroni | 7f006d29, 332d51a2 | fixed |
 | A16 | MySQL instance groups need `group_suffix`; replication filters need `schema` and are refused if they exclude any of it. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers | 7f006d29, 11a4a526 | fixed |
 | A17 | Refused: an unreadable `init_file`, start-up SQL naming replication or durability settings, and files whose commits wait over 30 s for replicas that never confirm. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers. `init_file` with aliases and session variables | 7f006d29, 11a4a526, d9747217 | fixed |
 | A18 | PostgreSQL includes and `postgresql.auto.conf` are read, and named standbys select nodes. | Patroni trial with `synchronous_commit=off` in the data directory's auto.conf: observed async, verdict loss. The scripts of the first independent testers. A moved data directory beside a stale `postgresql.auto.conf` | 7f006d29, 11a4a526, dfb6ab41 | broken: `log-receiver-as-standby`, `unlocated-data-directory` |
 | A19 | Refused for Redis: an include with a missing directory, `allkeys-*` with `maxmemory`, a renamed required command, and a `sentinel.conf` without exactly one group. | Dry runs of unknown names, groups, start-up SQL, ACLs and renamed commands; built-in MySQL, MariaDB and PostgreSQL option names against the drop lists. The scripts of the first independent testers | 7f006d29, 11a4a526 | fixed |
 | A20 | The MySQL walkthrough answers "not yet" after 16 failovers, and the Patroni walkthrough answers "no". | Ran both walkthroughs as written from the distribution directory | 811da74a | held |
-| A21 | On an existing cluster, trials run one at a time with one round, using only `external`, `wait`, `heal` and client link faults. | Campaign with a 100 s cleanup; `--resume` during the old cleanup; a paused agent that returns. Finished, refused and interrupted trials on existing clusters of four databases, with a marker password | 11a4a526, 9d845424 | fixed |
+| A21 | On an existing cluster, trials run one at a time with one round, using only `external`, `wait`, `heal` and client link faults. | Campaign with a 100 s cleanup; `--resume` during the old cleanup; a paused agent that returns. Finished, refused and interrupted trials on existing clusters of four databases, with a marker password. A cascade, a `sha256_password` account and a `utf16` server | 11a4a526, 9d845424, 332d51a2 | broken: `wide-charset-refused` |
 | A22 | An old primary that the tool neither demotes nor stops gives `multiple_primaries`. | Promoted an existing Redis replica without demoting the primary | 811da74a | held |
 | A23 | The listed account privileges suffice; an unreadable setting is `unknown` and rules out `yes`. | Only the listed privileges on Redis, MySQL, MariaDB and PostgreSQL; `unknown` settings not tried. Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. One attached failover each with the documented privileges: MariaDB and PostgreSQL (transfers), Redis (ACL user). Finished, refused and interrupted trials on existing clusters of four databases, with a marker password. Accounts with `ALL`, nested roles and ed25519 | 11a4a526, 7f006d29, 9d845424, d9747217 | fixed |
 | A24 | Behind `database.endpoint`, acks are credited to the node that answered, and link faults are refused. | Redis behind HAProxy with TLS; PostgreSQL behind PgBouncer, with a crash and with `PAUSE`. Failed over existing MySQL, MariaDB and PostgreSQL behind HAProxy with TLS, and recounted the rows | 11a4a526, 811da74a | fixed |
@@ -128,7 +128,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | A33 | With `load.retries`, a success or duplicate-key error on any send is an ack; retries need one write per commit. | Retries and duplicate-key acks against the tap. Retries on PostgreSQL, MySQL and MariaDB; duplicate keys on the tap. Retries on three existing clusters; PostgreSQL's 388 lost writes equalled old primary minus new primary. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, 811da74a, 9d845424, dfb6ab41 | held |
 | A34 | A jar in `adapters/` or `adapter_jars` adds a `database.type`, and its digest is part of the build version. | Built the example jar; the version gained its digest | 811da74a | held |
 | A35 | The example adapter builds against the distribution; `lossmeter-test-adapter` checks `zero_loss`, `loss`, password leaks and unknown settings. | Ran build.sh and lossmeter-test-adapter as written | 811da74a | held |
-| O1 | With Linux, JDK 17+ and Maven, `./lossmeter demo` builds, runs a campaign, and prints its answers and report path. | Ran demo from a freshly built archive | 811da74a | held |
+| O1 | With Linux, JDK 17+ and Maven, `./lossmeter demo` builds, runs a campaign, and prints its answers and report path. | Ran demo from a freshly built archive. The demo on 2 cores | 811da74a, 332d51a2 | held |
 | O2 | `mvn verify` needs no database server and passes on 2 cores. |  |  | untested |
 | O3 | `mvn package -DskipTests` writes an archive to `harness/cli/target/`, and the manual's commands run in its unpacked directory. | Built a copy with mvn package, unpacked it, and ran verify, --dry-run and demo | 811da74a | held |
 | O4 | Every command has `--help`, and `lossmeter completion` works in bash and zsh. | Ran --help of 15 commands and sourced the completion in bash; zsh is not installed | 811da74a | held |
@@ -146,10 +146,10 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | O16 | `report` verifies, pools, compares the latest two campaigns, and exits with the pooled verdict's code, or 4 if verification fails. | Pooled a killed campaign with its copy, a link, and its resumed or rebuilt version. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. The scripts of the first independent testers. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, d9747217 | fixed |
 | O17 | `report --output` writes six formats; in JUnit a loss fails, `not_yet` is skipped, and an inconclusive result is an error. | HTML, Markdown, CSV and JUnit with markup, quotes and formulas in profile and fault names | 11a4a526 | held |
 | O18 | Downtime is the sum of a round's ack gaps of at least 80 ms, accurate to 100 ms per gap. | Gaps on the wire, with stopped workers and takeovers | 9d845424 | broken: `starved-worker-downtime` |
-| O19 | A loss gets an observation, a cause, a fix and a rerun command; a setting is named only if the round shows its mechanism. | Checked cause, fix and rerun command for fallback and async losses; did not run the commands | 811da74a | fixed |
-| O20 | `verify` exits with 0 only if checksums, results and totals match and no recording is unlisted; otherwise with 4. | Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. The scripts of the first independent testers. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 9d845424, d9747217 | fixed |
+| O19 | A loss gets an observation, a cause, a fix and a rerun command; a setting is named only if the round shows its mechanism. | Checked cause, fix and rerun command for fallback and async losses; did not run the commands. A campaign's rerun command; a node that cannot restart | 811da74a, 332d51a2, 7ee9440b | broken: `failed-restart-blames-primary` |
+| O20 | `verify` exits with 0 only if checksums, results and totals match and no recording is unlisted; otherwise with 4. | Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Damaged checksums; stray `.DS_Store` files; a read-only directory; two diverged copies. `verify` on 31 format 3 recordings and one campaign; `analyze` on 9. Four came from fresh runs of the release. The scripts of the first independent testers. A losing campaign interrupted in 28 cases; random kills, pauses, backups and rebuilds. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5. `verify` of a killed campaign with an uncollected attempt | 7f13eb76, 414560f1, 11a4a526, 6139edd5, 9d845424, d9747217, 332d51a2 | fixed |
 | O21 | `docs/recount.sql` reproduces the bounds apart from unverified primaries; `examples/audit` has 3,012 issued, 2,620 present, 0 lost and 392 indeterminate. | `recount.sql` in DuckDB on 7 trials of formats 1 to 3. Ran recount.sql in DuckDB on 16 recordings | 11a4a526, 811da74a | held |
-| O22 | `status` and the Prometheus metrics show findings as soon as a round ends. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. Each published version of the findings compared with the final lost writes, bounds and reasons, in about 20 trials. The scripts of the first independent testers. Compared round-findings and status with the final result | 7f13eb76, 414560f1, 6139edd5, 11a4a526, 811da74a | fixed |
+| O22 | `status` and the Prometheus metrics show findings as soon as a round ends. | `status`, `report` (text, JSON, CSV, JUnit) and `verify` on running and killed campaigns with a loss. Each published version of the findings compared with the final lost writes, bounds and reasons, in about 20 trials. The scripts of the first independent testers. Compared round-findings and status with the final result. Simulation seed 8,429,778 | 7f13eb76, 414560f1, 6139edd5, 11a4a526, 811da74a, 7ee9440b | broken: `stale-final-finding` |
 | O23 | Files have the documented columns and properties, in UTF-8 and RFC 4180; ranges are inclusive, maximal and sorted. | Checked that ranges are sorted and maximal, and parsed CSV and JUnit with markup and non-ASCII names | 811da74a | held |
 | O24 | `summary.json` may be deleted, and is ignored once it or the recording changes. | Deleted one summary.json and edited another; the report's counts stayed | 811da74a | held |
 | O25 | Formats 1 and 2 open in every command, with the same counts, and are never rewritten; `verify` passes and names each correction. | Finished and resumed campaigns of 11a4a526 report and verify; a killed one reports, and fails `verify` by design. Nine alterations of `result.json` and `campaign.json` of 11a4a526; eight pass. Campaigns run by 1a0fc0f and df14437: `verify`, `status`, `report`, `writes`, `ledger dump`, `data`. Verified 28 recordings of 0.2.0: all 20 presets, unplanned faults, SIGHUP and a kill. `verify` on 46 recordings of formats 3 and 5. `verify` and `report` on fresh, running and killed campaigns of formats 3 and 5 | 7f13eb76, 414560f1, 11a4a526, 811da74a, dfb6ab41, d9747217 | fixed |
