@@ -8,6 +8,8 @@ the cause below comes from virtual time, and is not proven for that round.
 **Cause.** That reason also covers idle time after the step. Patroni may stop a primary whose commits wait. An ack after a cancel ended that state until the next query saw
 a waiting commit, and a demotion in between looked like a primary without load.
 
-**Fix.** The demotion stays possible until a second sample has acks. A primary that still replies, or one under the built-in manager, needs load as before.
+**Failed attempt.** The demotion stayed possible until a second sample had acks. An independent tester (a model) of that change got a false `zero_loss` under
+Sentinel in 5 of 5 runs: after one sample with acks, the primary stopped replying for 5 s. The change was undone, and that case is `insufficient_acks` again.
+A time limit on the allowance is untried.
 
-**Test.** `DemotedPrimaryTest` failed without the fix, for demotions within 300 ms of one sample.
+**Test.** `DemotedPrimaryTest.demotionAfterCancelledCommitsIsNoIdleTime` is the expected failure of `demotion-after-cancel`.

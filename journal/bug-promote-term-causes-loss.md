@@ -20,5 +20,8 @@ before the restore, and the reason names the node.
 **Cost.** Known issue `promote-shares-term`: the step and the manager can choose the same term, which gives `invalid` or `restore_failed`
 instead of a loss that lossmeter caused.
 
+**What remains** (`second-promote-target-outranks`). A step's second target gets the next term, which still outranks such an election. An independent tester (a model)
+restarted both targets and lost 4,028 writes, where equal terms had lost none. Equal terms were not restored, because they give two primaries one term in every such step.
+
 **Tests.** `FaultStepsTest.promoteStepDoesNotOutrankALaterElection`, `nodeWithHigherTermThanThePrimaryIsNotRestored` and
 `promotedNodeWithLowerTermThanThePrimaryIsRestored`.

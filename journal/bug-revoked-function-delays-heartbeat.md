@@ -7,7 +7,7 @@ One of three trials, whose primary was idle for 5 s before its partition, was `z
 
 **Cause.** The heartbeat ignored the denied call, and so was flushed only every 10 s.
 
-**Fix.** A denied call fails the heartbeat, so it counts as not sent and dates no partition. This was not run again as a real trial.
+**Fix.** A denied call fails the heartbeat, so it counts as not sent and dates no partition. For an independent tester (a model), two idle trials were inconclusive, and one with load conclusive.
 
 **Failed attempt.** After a denial, one transaction created and dropped a view. Five real trials were then `insufficient_acks`, but that fires an existing
 cluster's event triggers, and a trial may write only to its own table. That table cannot serve either, because a hook may have locked it.

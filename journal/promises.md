@@ -53,7 +53,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | C28 | A replaced controller skips finished stages; a round whose steps it interrupts is never `zero_loss`. | Controller killed at the seal, final read and recording, or stopped for 35 s. Controller killed in the phase `recording`: 115 lost writes as on the tap. `duration_from` with a link stall, a pause, no promotion and a killed controller. Killed the controller during steps and at the seal, final read and recording. A wire tap and dumps on about 85 trials of six databases, with killed and paused harness processes | 11a4a526, 01941ead, 414560f1, 811da74a, 9d845424 | fixed |
 | C29 | The twelve `all` presets and eight `extended` presets act as tabulated; only the marked ones accept a recovery. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL. Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni. Presets with a fallback timeout of 1 h or 2 h are refused. 19 presets on real servers. Lasting link faults and restarts under one Sentinel | 11a4a526, 6139edd5, 811da74a, dfb6ab41, 332d51a2 | fixed |
 | C30 | With several rounds, five in six draw an applicable variation from the seed, and no round damages more than one disk. | Varied rounds: 13 presets on the built-in database, 2 on Sentinel, 3 on Patroni | 6139edd5 | held |
-| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason. Four `promote` schedules | 11a4a526, 414560f1, 811da74a, 7ee9440b | broken: `power-cut-delays-survivor`, `replica-confirms-during-power-cut`, `async-power-cut-completes-fsync`, `promote-shares-term` |
+| C31 | Steps run in order with the listed actions, selectors, ranges, `one_of`, triggers, `unless` and `duration_from`. | `duration_from`; overlapping pauses; effects without a duration. `duration_from` with a link stall, a pause, no promotion and a killed controller. A controller pause changed the order of a step and an effect's end without a reason. Four `promote` schedules | 11a4a526, 414560f1, 811da74a, 7ee9440b | broken: `power-cut-delays-survivor`, `replica-confirms-during-power-cut`, `async-power-cut-completes-fsync`, `promote-shares-term`, `second-promote-target-outranks` |
 | C32 | A step that the database or machine cannot apply is refused before any trial starts. | Disk steps on a Sentinel; `wait_count` on the built-in database; two changes of one setting | 11a4a526 | fixed |
 | C33 | A process killed by `harness_faults` restarts unless `auto_restart: false`; the controller always restarts. | A worker killed by `harness_faults` | 11a4a526 | held |
 | C34 | `seed` determines the draws and the load; `fault.replay_round` runs only that round's draw. | fault.replay_round 3 gave round 3's draw and targets (the load's draws were not compared) | 811da74a | held |
@@ -118,7 +118,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | A23 | The listed account privileges suffice; an unreadable setting is `unknown` and rules out `yes`. | Only the listed privileges on Redis, MySQL, MariaDB and PostgreSQL; `unknown` settings not tried. Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. One attached failover each with the documented privileges: MariaDB and PostgreSQL (transfers), Redis (ACL user). Finished, refused and interrupted trials on existing clusters of four databases, with a marker password. Accounts with `ALL`, nested roles and ed25519 | 11a4a526, 7f006d29, 9d845424, d9747217 | fixed |
 | A24 | Behind `database.endpoint`, acks are credited to the node that answered, and link faults are refused. | Redis behind HAProxy with TLS; PostgreSQL behind PgBouncer, with a crash and with `PAUSE`. Failed over existing MySQL, MariaDB and PostgreSQL behind HAProxy with TLS, and recounted the rows | 11a4a526, 811da74a | fixed |
 | A25 | `cleanup_hook` runs after every attempt, also an interrupted one, with `LOSSMETER_CLUSTER` and a two-minute timeout. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. 100 s cleanup after a normal end, SIGTERM and SIGKILL of the coordinator; SIGKILL of the agent. Sent INT, TERM, HUP and KILL to the coordinator during a hook (TERM and KILL also with two agents), with a 70 s cleanup_hook on Redis. Finished, refused and interrupted trials on existing clusters of four databases | 414560f1, 11a4a526, 811da74a, 9d845424 | broken: `cleanup-awaits-next-run` |
-| A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | broken: `slow-partition-hook` |
+| A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | broken: `slow-partition-hook`, `demotion-after-cancel` |
 | A27 | An `external` step without a hook waits for `lossmeter confirm`. | A manual step and `lossmeter confirm` on Redis | 11a4a526 | held |
 | A28 | Writes follow a fixed schedule, and each scheduled write is counted as sent, skipped or dropped. | `load.rate: auto` on PostgreSQL; sent plus skipped against scheduled | 11a4a526 | held |
 | A29 | `load.rate: auto` doubles from 352 writes/s and takes two thirds of the last sustained rate, once per profile. | `load.rate: auto` on PostgreSQL; sent plus skipped against scheduled | 11a4a526 | held |

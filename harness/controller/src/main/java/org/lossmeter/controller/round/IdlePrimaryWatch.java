@@ -92,9 +92,6 @@ final class IdlePrimaryWatch {
   /** Whether the replicas have blocked a write since the last ack of {@code watchedPrimary}. */
   private boolean blocked;
 
-  /** The value of {@code blocked} before the last sample with acks, which may follow cancels. */
-  private boolean blockedBeforeLastAcks;
-
   /** Increases whenever the replies to earlier queries become obsolete. */
   private long queryGeneration;
 
@@ -303,7 +300,7 @@ final class IdlePrimaryWatch {
 
   /** Another failover tool can stop a partitioned primary before the election. */
   private boolean mayBeDemoting() {
-    return (blocked || blockedBeforeLastAcks) && !context.getFailoverSettings().hasBuiltinManager();
+    return blocked && !context.getFailoverSettings().hasBuiltinManager();
   }
 
   private boolean affectsControllerLink(List<StepObservation> steps, String primary) {
@@ -393,7 +390,6 @@ final class IdlePrimaryWatch {
 
   private void recordAcks(String primary) {
     recordLoad(primary);
-    blockedBeforeLastAcks = blocked;
     blocked = false;
     queryGeneration++;
     idleAfterSteps.removeAll(baselineByStep.keySet());
@@ -435,7 +431,6 @@ final class IdlePrimaryWatch {
   private void stopWatching() {
     watchedPrimary = null;
     blocked = false;
-    blockedBeforeLastAcks = false;
     queryGeneration++;
     pendingSteps.clear();
     baselineByStep.clear();

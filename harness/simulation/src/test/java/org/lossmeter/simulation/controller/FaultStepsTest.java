@@ -53,6 +53,21 @@ class FaultStepsTest {
     KnownIssue.expectFailure("promote-shares-term", () -> assertThat(term).isNotEqualTo(2));
   }
 
+  @Test
+  void secondTargetOfAPromoteStepDoesNotOutrankALaterElection() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=redis",
+            "fault.steps=[%s, {action: promote, target: replicas}, %s]".formatted(STALL, KILL));
+    trial.electAt(14_000, "database-3", 2);
+    trial.runRound();
+    BoundStep promote = trial.agent.steps.get(1);
+    long term = promote.computePromotionTerm(promote.targets().get(1));
+
+    KnownIssue.expectFailure(
+        "second-promote-target-outranks", () -> assertThat(term).isLessThanOrEqualTo(2));
+  }
+
   /** Returns the term of a target that the manager cannot reach. */
   private static long computeTermBeforeElection(long electedTerm) {
     FakeTrial trial =
