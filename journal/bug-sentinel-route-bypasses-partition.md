@@ -16,6 +16,8 @@ fault of the Sentinel's link to what may be the new primary.
 
 An independent tester (a model) of this fix timed the second kill with `trigger: promotion`, which passed the check and gave `zero_loss` for a loss
 of 2,530. Triggers and offsets now count as waits; three cases of `triggerOfAStepCanFollowTheFailover` failed without that.
+Another tester got past the check with a short `duration` and `duration_from: promotion`. Such an effect now counts as lasting until the failover
+(`shortDurationFromThePromotionIncludesTheFailover`, which failed without that).
 
 **Rejected.** Repointing the replicas at once: a cut-off replica can catch up before that. Refusing every link fault that outlasts a failover:
 presets have them, and without a second failover the route changes no count.

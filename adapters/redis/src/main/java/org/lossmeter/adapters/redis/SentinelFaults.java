@@ -76,7 +76,10 @@ final class SentinelFaults {
                 .formatted(bypassedStep.get().name(), step.name()));
       }
       bypass.recordStep(step);
-      Duration duration = step.duration() == null ? detectionTimeout : step.duration();
+      Duration duration =
+          step.duration() == null || step.durationFrom() != null
+              ? detectionTimeout
+              : step.duration();
       if (step.action() == Action.WAIT) {
         failureDuration = primaryFailed ? failureDuration.plus(duration) : Duration.ZERO;
       } else if (step.action() == Action.SWITCHOVER) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +114,23 @@ class SentinelFaultsTest {
     Throwable refusal = catchThrowable(() -> SentinelFaults.validateSteps(settings));
 
     assertThat(refusal instanceof UsageException).isEqualTo(refused);
+  }
+
+  @Test
+  void shortDurationFromThePromotionIncludesTheFailover() {
+    String steps =
+        """
+        fault.steps=[{action: link-stall, target: replica-1, peers: databases},
+          {name: fault, action: signal, signal: stop, target: primary, duration: 1s, duration_from: promotion},
+          {action: wait, duration: 10s}, {action: signal, signal: kill, target: current-primary}]
+        """;
+    TrialSettings settings =
+        SettingsLoader.load(
+            null, List.of("database.type=redis", "failover.manager=sentinel", steps), 2);
+
+    assertThatCode(() -> SentinelFaults.validateSteps(settings))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("sentinel-quorum");
   }
 
   @ParameterizedTest
