@@ -118,7 +118,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 | A23 | The listed account privileges suffice; an unreadable setting is `unknown` and rules out `yes`. | Only the listed privileges on Redis, MySQL, MariaDB and PostgreSQL; `unknown` settings not tried. Attached MySQL with a `PRIVILEGE_CHECKS_USER` that has the documented grants. One attached failover each with the documented privileges: MariaDB and PostgreSQL (transfers), Redis (ACL user). Finished, refused and interrupted trials on existing clusters of four databases, with a marker password. Accounts with `ALL`, nested roles and ed25519 | 11a4a526, 7f006d29, 9d845424, d9747217 | fixed |
 | A24 | Behind `database.endpoint`, acks are credited to the node that answered, and link faults are refused. | Redis behind HAProxy with TLS; PostgreSQL behind PgBouncer, with a crash and with `PAUSE`. Failed over existing MySQL, MariaDB and PostgreSQL behind HAProxy with TLS, and recounted the rows | 11a4a526, 811da74a | fixed |
 | A25 | `cleanup_hook` runs after every attempt, also an interrupted one, with `LOSSMETER_CLUSTER` and a two-minute timeout. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. 100 s cleanup after a normal end, SIGTERM and SIGKILL of the coordinator; SIGKILL of the agent. Sent INT, TERM, HUP and KILL to the coordinator during a hook (TERM and KILL also with two agents), with a 70 s cleanup_hook on Redis. Finished, refused and interrupted trials on existing clusters of four databases | 414560f1, 11a4a526, 811da74a, 9d845424 | broken: `cleanup-awaits-next-run` |
-| A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | broken: `slow-partition-hook`, `demotion-after-cancel` |
+| A26 | A hook gets the four `LOSSMETER_*` variables, must exit with 0, is judged by `expect`, and is killed if it outlives its attempt. | The scripts `cleanup-hook-skipped-after-agent-death` and `hook-child-survives-agent`. The four variables; a failing hook; SIGKILL of the coordinator and of the agent during a hook | 414560f1, 11a4a526 | broken: `slow-partition-hook`, `demotion-after-cancel`, `switchover-pause-counts-as-idle` |
 | A27 | An `external` step without a hook waits for `lossmeter confirm`. | A manual step and `lossmeter confirm` on Redis | 11a4a526 | held |
 | A28 | Writes follow a fixed schedule, and each scheduled write is counted as sent, skipped or dropped. | `load.rate: auto` on PostgreSQL; sent plus skipped against scheduled | 11a4a526 | held |
 | A29 | `load.rate: auto` doubles from 352 writes/s and takes two thirds of the last sustained rate, once per profile. | `load.rate: auto` on PostgreSQL; sent plus skipped against scheduled | 11a4a526 | held |

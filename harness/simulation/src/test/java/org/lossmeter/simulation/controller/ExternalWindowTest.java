@@ -112,6 +112,26 @@ class ExternalWindowTest {
         .isEqualTo(expectedIdle);
   }
 
+  /** Redis's FAILOVER pauses the writes from the hook at 25 s until its target has caught up. */
+  @Test
+  void writePauseOfASwitchoverIsNoIdleTimeBeforeIt() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=redis",
+            "failover.manager=external",
+            "fault.steps=[{action: external, hook: lag, target: database-3}, {action: wait, duration: 15s}, {name: fault, action: external, hook: switch, target: primary}]");
+    trial.runAt(20_000, () -> trial.cluster.removeNode("database-3"));
+    trial.runAt(25_100, () -> trial.worker.capacity = 0);
+    trial.runAt(26_100, () -> trial.cluster.setReplica("database-1", 1, "database-2"));
+    trial.electAt(26_100, "database-2", 2);
+
+    long idleMillis = trial.runRound().stepWindows().get("fault").computeIdleMillis("database-1");
+
+    KnownIssue.expectFailure(
+        "switchover-pause-counts-as-idle",
+        () -> assertThat(idleMillis).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS));
+  }
+
   /** A cancel can acknowledge a waiting commit, so a longer wait shows that none arrived. */
   @ParameterizedTest
   @CsvSource({
