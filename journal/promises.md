@@ -7,7 +7,7 @@ the project's own tests cover. **Broken** names a known issue of the README.
 
 | | Promise | How it was tested | Commit | Result |
 |---|---|---|---|---|
-| B1 | The harness reports exactly how many acknowledged writes a failover loses, by fault type. | Existing MariaDB whose replicas filter out the probe table. A wire tap on about 35 trials: built-in, Redis, PostgreSQL, Patroni, MySQL, MariaDB. Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. Compared counts with a wire tap and my own dumps in about 90 trials on the built-in database, PostgreSQL, MySQL, MariaDB, Redis and Valkey. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, c9a7af62, 811da74a, dfb6ab41 | broken: `late-ack-without-quorum` |
+| B1 | The harness reports exactly how many acknowledged writes a failover loses, by fault type. | Existing MariaDB whose replicas filter out the probe table. A wire tap on about 35 trials: built-in, Redis, PostgreSQL, Patroni, MySQL, MariaDB. Unplanned failover after round 1 of a campaign; rows compared with rounds. The scripts of the first independent testers. Compared counts with a wire tap and my own dumps in about 90 trials on the built-in database, PostgreSQL, MySQL, MariaDB, Redis and Valkey. A wire tap and dumps on 101 trials of six databases, 54 of them with double failovers | 11a4a526, c9a7af62, 811da74a, dfb6ab41 | broken: `late-ack-without-quorum`, `delayed-polls-hide-primary` |
 | B2 | A night runs 300 trials on 3-node clusters, each with 400 clients, 60,000 writes/s and 200 million writes. | Only `night.yaml --dry-run`, and 41 of 300 small trials on 16 agents | dfb6ab41 | untested at full size |
 | B3 | Twelve faults exist, including kill -9, power cut, pause, one-way partition, full partition and replica lag. | 14 presets; a lag and a kill on real servers; power cuts on Redis and PostgreSQL | 11a4a526 | fixed |
 | B4 | A built-in primary-replica database has switchable async, semi-sync and sync replication. | Built-in async, semi-sync and sync, with 3, 4, 5 and 7 nodes. Ran async, semi-sync and sync with 2 to 7 nodes under the tap | 11a4a526, 811da74a | held |

@@ -91,6 +91,14 @@ class ShortSimulationTest {
   }
 
   @Test
+  void delayOfEveryLinkBeforeARestartLeavesTheCountExact() {
+    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(8_512_307));
+
+    KnownIssue.expectFailure("delayed-polls-hide-primary", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("UNDISTURBED_COUNT_IS_EXACT");
+  }
+
+  @Test
   void roundThatEndsOnADeposedPrimaryListsOnlyTrueLoss() {
     assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(8_070_021));
   }
