@@ -1,6 +1,11 @@
 package org.lossmeter.recording.observation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -12,13 +17,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replication added by the controller; null in formats 1 and 2
  * @param configuration added by the controller; null unless the adapter configured the server
+ * @param commitContract added by the controller
+ * @param missingInputs what the user's files leave open about this node; added by the controller
  */
+@RecordBuilder
 public record ServerObservation(
     String node,
     String version,
     SortedMap<String, String> settings,
     @Nullable ReplicationObservation replication,
-    @Nullable ConfigurationObservation configuration) {
+    @Nullable ConfigurationObservation configuration,
+    @Nullable CommitContract commitContract,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<MissingInput> missingInputs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<CommitOverride> commitOverrides)
+    implements ServerObservationBuilder.With {
   /** The setting that names the user's files that could not be read. Absent if there is none. */
   public static final String UNREAD_FILES = "configuration.unread";
 
@@ -29,6 +43,17 @@ public record ServerObservation(
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(version, "version");
     settings = Collections.unmodifiableSortedMap(new TreeMap<>(settings));
+    missingInputs = List.copyOf(missingInputs);
+    commitOverrides = List.copyOf(commitOverrides);
+  }
+
+  public ServerObservation(
+      String node,
+      String version,
+      SortedMap<String, String> settings,
+      @Nullable ReplicationObservation replication,
+      @Nullable ConfigurationObservation configuration) {
+    this(node, version, settings, replication, configuration, null, List.of(), List.of());
   }
 
   public ServerObservation(String node, String version, SortedMap<String, String> settings) {

@@ -68,8 +68,7 @@ final class ServerInspection {
     if (!userSql.equals(UserSql.NONE)) {
       settings.put("load_sql_sha256", Sha256.computeHex(Json.toBytes(userSql)));
     }
-    return new ServerObservation(
-        server.node(), server.version(), settings, describeReplication(inspection), configuration);
+    return server.withSettings(settings).withReplication(describeReplication(inspection)).withConfiguration(configuration);
   }
 
   /** A successful reply is kept, because a file that is edited later does not change the server. */

@@ -1,0 +1,20 @@
+package org.lossmeter.recording.observation;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the load's clients do to commit a write. A result holds only for an application that does
+ * the same.
+ *
+ * @param confirmation the command that follows each write and must succeed before the write counts
+ *     as acknowledged, such as {@code WAIT 1}; null if the write's own reply is the ack
+ * @param commitLevel the setting with which the clients' sessions commit, such as {@code
+ *     synchronous_commit = on}; null if the server has no such session setting
+ * @param cancelsOnTimeout whether a client cancels a commit that exceeds {@code load.timeout}
+ * @param retryCount how often a client repeats a write without an ack
+ */
+public record CommitContract(
+    @Nullable String confirmation,
+    @Nullable String commitLevel,
+    boolean cancelsOnTimeout,
+    int retryCount) {}
