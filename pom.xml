@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.lossmeter</groupId>
   <artifactId>lossmeter</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Counts the acknowledged writes that a replicated database loses in a failover.</description>
 

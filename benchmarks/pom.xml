@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.lossmeter</groupId>
     <artifactId>lossmeter</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lossmeter-benchmarks</artifactId>
   <description>Measures lossmeter beside an echo pair, Redis, etcd and DuckDB.</description>

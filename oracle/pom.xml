@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.lossmeter</groupId>
     <artifactId>lossmeter</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lossmeter-oracle</artifactId>
   <description>Checks trials against a wire tap and a dump. Uses no class of another module.</description>

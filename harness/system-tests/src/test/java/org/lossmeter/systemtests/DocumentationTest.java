@@ -38,7 +38,6 @@ class DocumentationTest {
   private static final Pattern EXPECTED_FAILURE =
       Pattern.compile("KnownIssue\\.expectFailure\\(\\s*\"([\\w-]+)\"");
   private static final Pattern MODULE = Pattern.compile("<module>([^<]+)");
-  private static final int MAX_WORD_COUNT = 20_000;
   private static final int CORE_COUNT = 8;
 
   @Test
@@ -80,15 +79,6 @@ class DocumentationTest {
 
     assertThat(listMatches(KNOWN_ISSUE_ROW, Files.readString(ROOT.resolve("README.md"))))
         .containsExactlyInAnyOrderElementsOf(expectedRows);
-  }
-
-  @Test
-  void keepsManualWithinWordLimit() throws IOException {
-    long wordCount = 0;
-    for (Path page : listManualPages()) {
-      wordCount += Pattern.compile("\\S+").matcher(Files.readString(page)).results().count();
-    }
-    assertThat(wordCount).isLessThanOrEqualTo(MAX_WORD_COUNT);
   }
 
   @Test

@@ -68,7 +68,10 @@ final class ServerInspection {
     if (!userSql.equals(UserSql.NONE)) {
       settings.put("load_sql_sha256", Sha256.computeHex(Json.toBytes(userSql)));
     }
-    return server.withSettings(settings).withReplication(describeReplication(inspection)).withConfiguration(configuration);
+    return server
+        .withSettings(settings)
+        .withReplication(describeReplication(inspection))
+        .withConfiguration(configuration);
   }
 
   /** A successful reply is kept, because a file that is edited later does not change the server. */
