@@ -1,18 +1,22 @@
 package org.lossmeter.recording;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * The outcome of every issued write, each recorded exactly once. Any order of additions is
@@ -26,6 +30,7 @@ public final class Outcomes {
 
   private final IdentitySet issued = new IdentitySet();
   private final Map<Group, IdentitySet> groups = new HashMap<>();
+  private final SortedMap<AckOrigin, IdentitySet> acksByOrigin = new TreeMap<>();
 
   /**
    * Records the outcome of sequence numbers {@code first} through {@code last}.
@@ -55,6 +60,39 @@ public final class Outcomes {
   }
 
   /**
+   * Records that {@code origin} acknowledged sequence numbers {@code first} through {@code last}.
+   *
+   * @throws IllegalArgumentException like {@link #add}
+   */
+  public void addAcks(int clientId, long first, long last, AckOrigin origin) {
+    add(clientId, first, last, Outcome.ACKNOWLEDGED, origin.node());
+    acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).add(clientId, first, last);
+  }
+
+  /**
+   * Records the origin of acks that were added without one, and does not copy {@code acks}.
+   *
+   * @throws IllegalArgumentException unless the origin's node acknowledged each of {@code acks},
+   *     and none of them has an origin yet
+   */
+  public void assignOrigins(Map<AckOrigin, IdentitySet> acks) {
+    for (String node : acks.keySet().stream().map(AckOrigin::node).distinct().toList()) {
+      List<IdentitySet> sets =
+          Stream.concat(acksByOrigin.entrySet().stream(), acks.entrySet().stream())
+              .filter(entry -> entry.getKey().node().equals(node))
+              .map(Map.Entry::getValue)
+              .toList();
+      if (IdentitySet.unionAll(sets).intersect(getAcks(node)).getCardinality()
+          != sets.stream().mapToLong(IdentitySet::getCardinality).sum()) {
+        throw new IllegalArgumentException(
+            "a write has two origins, or an origin but no ack: node=" + node);
+      }
+    }
+    acks.forEach(
+        (origin, identities) -> acksByOrigin.merge(origin, identities, IdentitySet::union));
+  }
+
+  /**
    * Adds the outcomes of {@code other} without copying them. Neither may be extended with {@link
    * #add} afterwards.
    *
@@ -71,6 +109,9 @@ public final class Outcomes {
     other.groups.forEach(
         (group, identities) ->
             groups.computeIfAbsent(group, unused -> new IdentitySet()).addAll(identities));
+    other.acksByOrigin.forEach(
+        (origin, identities) ->
+            acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).addAll(identities));
   }
 
   /** Returns a copy that holds only the writes of {@code selection}. */
@@ -80,6 +121,9 @@ public final class Outcomes {
     groups.forEach(
         (group, identities) -> selected.groups.put(group, identities.intersect(selection)));
     selected.groups.values().removeIf(IdentitySet::isEmpty);
+    acksByOrigin.forEach(
+        (origin, identities) -> selected.acksByOrigin.put(origin, identities.intersect(selection)));
+    selected.acksByOrigin.values().removeIf(IdentitySet::isEmpty);
     return selected;
   }
 
@@ -91,6 +135,14 @@ public final class Outcomes {
   /** Returns the writes that {@code node} acknowledged. Callers must not modify the set. */
   public IdentitySet getAcks(String node) {
     return groups.getOrDefault(new Group(Outcome.ACKNOWLEDGED, node), new IdentitySet());
+  }
+
+  /**
+   * Returns the acks of each origin. It omits acks that were added without one. Callers must not
+   * modify the sets.
+   */
+  public SortedMap<AckOrigin, IdentitySet> getAcksByOrigin() {
+    return Collections.unmodifiableSortedMap(acksByOrigin);
   }
 
   /** Returns the writes that any node may have acknowledged. */
@@ -171,7 +223,9 @@ public final class Outcomes {
 
   @Override
   public boolean equals(@Nullable Object object) {
-    return object instanceof Outcomes other && groups.equals(other.groups);
+    return object instanceof Outcomes other
+        && groups.equals(other.groups)
+        && acksByOrigin.equals(other.acksByOrigin);
   }
 
   @Override

@@ -16,6 +16,10 @@ import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.recording.file.PackedTable;
 import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
+import org.lossmeter.recording.file.SampleTable;
+import org.lossmeter.recording.history.LoadSample;
+import org.lossmeter.recording.history.ProbeSample;
+import org.lossmeter.recording.observation.Observations;
 
 /** Reads a committed recording. It decodes only bytes whose checksum it has verified. */
 public final class RecordingReader {
@@ -79,9 +83,9 @@ public final class RecordingReader {
               scans.apply(AnomalyTable.formatSource(name, ReadTable.MISSING)).valid()));
     }
     return new Recording(
-        decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class)),
+        readTrial(),
         decodeFile(Manifest.EVENTS, RecordingTables::decodeEvents),
-        decodeFile(Manifest.OUTCOMES, RecordingTables::decodeOutcomes),
+        readOutcomes(),
         markers,
         scans.apply(AnomalyTable.STATE),
         scans.apply(AnomalyTable.LOG),
@@ -92,6 +96,31 @@ public final class RecordingReader {
         manifest.listFiles().contains(Manifest.PLANTED)
             ? decodeFile(Manifest.PLANTED, RecordingTables::decodeIdentities)
             : new IdentitySet());
+  }
+
+  private TrialRecord readTrial() throws IOException {
+    TrialRecord trial =
+        decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class));
+    Observations observed = trial.observations();
+    return observed == null
+        ? trial
+        : trial.withObservations(
+            observed
+                .withLoadSamples(readSamples(Manifest.LOAD_SAMPLES, LoadSample.class))
+                .withProbeSamples(readSamples(Manifest.PROBE_SAMPLES, ProbeSample.class)));
+  }
+
+  private <T> List<T> readSamples(String fileName, Class<T> type) throws IOException {
+    return manifest.listFiles().contains(fileName)
+        ? decodeFile(fileName, content -> SampleTable.decode(content, type))
+        : List.of();
+  }
+
+  private Outcomes readOutcomes() throws IOException {
+    Outcomes outcomes = decodeFile(Manifest.OUTCOMES, RecordingTables::decodeOutcomes);
+    return manifest.listFiles().contains(Manifest.ORIGINS)
+        ? decodeFile(Manifest.ORIGINS, content -> RecordingTables.decodeOrigins(content, outcomes))
+        : outcomes;
   }
 
   private static <T> T decodeJson(InputStream content, Class<T> type) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,6 +18,8 @@ import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.recording.file.PackedTable;
 import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
+import org.lossmeter.recording.file.SampleTable;
+import org.lossmeter.recording.observation.Observations;
 
 /**
  * Writes a recording in two steps. {@link #writeFiles} stages the data; {@link #commit} adds {@code
@@ -72,11 +75,16 @@ public final class RecordingWriter {
     files.put(Manifest.STATE, RecordingTables.encodeIdentities(recording.state().valid()));
     files.put(Manifest.LOG, RecordingTables.encodeIdentities(recording.log().valid()));
     files.put(Manifest.ANOMALIES, AnomalyTable.encode(recording));
+    if (!recording.outcomes().getAcksByOrigin().isEmpty()) {
+      files.put(
+          Manifest.ORIGINS, RecordingTables.encodeOrigins(recording.outcomes().getAcksByOrigin()));
+    }
+    TrialRecord trial = extractSamples(recording.trial(), files);
     if (PackedTable.isNeededFor(recording)) {
-      files.put(Manifest.TRIAL, output -> output.write(Json.toBytes(recording.trial())));
+      files.put(Manifest.TRIAL, output -> output.write(Json.toBytes(trial)));
       files.put(Manifest.PACKED, PackedTable.encode(recording.markers(), recording.reads()));
     } else {
-      files.put(Manifest.TRIAL, output -> Json.writeIndented(recording.trial(), output));
+      files.put(Manifest.TRIAL, output -> Json.writeIndented(trial, output));
       files.put(Manifest.MARKERS, RecordingTables.encodeMarkers(recording.markers()));
       if (!recording.reads().isEmpty()) {
         files.put(Manifest.READS, ReadTable.encode(recording.reads()));
@@ -89,5 +97,20 @@ public final class RecordingWriter {
       files.put(Manifest.PLANTED, RecordingTables.encodeIdentities(recording.planted()));
     }
     return files;
+  }
+
+  /** Adds the tables of the samples to {@code files}, and returns {@code trial} without them. */
+  private static TrialRecord extractSamples(TrialRecord trial, Map<String, StreamedContent> files) {
+    Observations observed = trial.observations();
+    if (observed == null) {
+      return trial;
+    }
+    if (!observed.loadSamples().isEmpty()) {
+      files.put(Manifest.LOAD_SAMPLES, SampleTable.encode(observed.loadSamples()));
+    }
+    if (!observed.probeSamples().isEmpty()) {
+      files.put(Manifest.PROBE_SAMPLES, SampleTable.encode(observed.probeSamples()));
+    }
+    return trial.withObservations(observed.withLoadSamples(List.of()).withProbeSamples(List.of()));
   }
 }

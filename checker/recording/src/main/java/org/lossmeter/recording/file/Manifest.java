@@ -47,6 +47,15 @@ public final class Manifest {
   /** Listed only by a calibration trial that planted losses. */
   public static final String PLANTED = "planted.csv";
 
+  /** Listed only by a recording whose acks have origins. */
+  public static final String ORIGINS = "origins.csv";
+
+  /** Listed only by a recording with load samples. */
+  public static final String LOAD_SAMPLES = "load-samples.jsonl.gz";
+
+  /** Listed only by a recording with admission probes. */
+  public static final String PROBE_SAMPLES = "probe-samples.jsonl.gz";
+
   /** The files that a manifest without {@link #PACKED} lists, sorted by name. */
   public static final List<String> LISTED_FILES =
       List.of(ANOMALIES, EVENTS, LOG, MARKERS, OUTCOMES, STATE, TRIAL);
@@ -88,7 +97,7 @@ public final class Manifest {
         && requiredFiles.remove(PACKED)) {
       requiredFiles.add(MARKERS);
     }
-    requiredFiles.removeAll(Set.of(READS, BALANCES, PLANTED));
+    requiredFiles.removeAll(Set.of(READS, BALANCES, PLANTED, ORIGINS, LOAD_SAMPLES, PROBE_SAMPLES));
     if (!requiredFiles.equals(Set.copyOf(LISTED_FILES))) {
       throw new DamagedRecordingException(
           FILE_NAME + " lists " + digestsByFile.keySet() + ", expected " + LISTED_FILES);

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.StreamedContent;
@@ -18,6 +20,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * Codecs for the recording's CSV files. Decoders throw an unchecked exception on malformed input.
@@ -26,6 +29,8 @@ public final class RecordingTables {
   private static final CsvTable EVENTS = new CsvTable("source", "kind", "node", "details");
   private static final CsvTable OUTCOMES =
       new CsvTable("client_id", "first_sequence", "last_sequence", "outcome", "node");
+  private static final CsvTable ORIGINS =
+      new CsvTable("client_id", "first_sequence", "last_sequence", "node", "process", "term");
   private static final CsvTable MARKERS = new CsvTable("client_id", "step", "before", "after");
   private static final CsvTable IDENTITIES =
       new CsvTable("client_id", "first_sequence", "last_sequence");
@@ -88,6 +93,44 @@ public final class RecordingTables {
                 Long.parseLong(row.get(2)),
                 Outcome.valueOf(row.get(3).toUpperCase(Locale.ROOT)),
                 row.get(4)));
+    return outcomes;
+  }
+
+  public static StreamedContent encodeOrigins(SortedMap<AckOrigin, IdentitySet> acksByOrigin) {
+    return output ->
+        ORIGINS.encode(
+            acksByOrigin.entrySet().stream()
+                .flatMap(acks -> streamOriginRows(acks.getKey(), acks.getValue())),
+            output);
+  }
+
+  private static Stream<List<?>> streamOriginRows(AckOrigin origin, IdentitySet acks) {
+    return acks.streamRanges()
+        .map(
+            range ->
+                List.of(
+                    range.clientId(),
+                    range.firstSequence(),
+                    range.lastSequence(),
+                    origin.node(),
+                    origin.processIdentity(),
+                    origin.term()));
+  }
+
+  /** Assigns the origins in {@code content} to the acks of {@code outcomes}, and returns those. */
+  public static Outcomes decodeOrigins(InputStream content, Outcomes outcomes) {
+    Map<AckOrigin, IdentitySet> acksByOrigin = new HashMap<>();
+    ORIGINS.decode(
+        content,
+        row ->
+            acksByOrigin
+                .computeIfAbsent(
+                    new AckOrigin(row.get(3), row.get(4), row.get(5)), origin -> new IdentitySet())
+                .add(
+                    Integer.parseInt(row.get(0)),
+                    Long.parseLong(row.get(1)),
+                    Long.parseLong(row.get(2))));
+    outcomes.assignOrigins(acksByOrigin);
     return outcomes;
   }
 

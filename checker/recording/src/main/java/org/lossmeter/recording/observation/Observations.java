@@ -1,11 +1,15 @@
 package org.lossmeter.recording.observation;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.recording.history.LoadSample;
+import org.lossmeter.recording.history.ProbeSample;
 
 /**
  * What the controller saw during one attempt, without conclusions. Every time is in milliseconds
@@ -24,6 +28,8 @@ import org.lossmeter.common.fact.ProcessGraph;
  * @param topology null in format 2, for which {@link Format2Facts} derives it
  * @param interrupted whether the coordinator's request to stop ended the load early
  * @param roundsFailure null unless a failed operation ended the rounds
+ * @param loadSamples each worker's samples, in the order of their times. Like {@code probeSamples},
+ *     a stored recording holds them in a table of their own
  */
 @RecordBuilder
 public record Observations(
@@ -38,7 +44,11 @@ public record Observations(
     @Nullable String earlyEnd,
     @Nullable ProcessGraph topology,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted,
-    @Nullable RoundsFailure roundsFailure)
+    @Nullable RoundsFailure roundsFailure,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<LoadSample> loadSamples,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<ProbeSample> probeSamples)
     implements ObservationsBuilder.With {
   public static final Observations NONE =
       new Observations(
@@ -60,6 +70,39 @@ public record Observations(
     servers = List.copyOf(servers);
     finalServers = List.copyOf(finalServers);
     Objects.requireNonNull(totalLoad, "totalLoad");
+    loadSamples = List.copyOf(loadSamples);
+    probeSamples = List.copyOf(probeSamples);
+  }
+
+  /** Creates observations without samples. */
+  public Observations(
+      List<RoleObservation> roles,
+      List<RoundObservation> rounds,
+      List<StepObservation> harnessSteps,
+      List<UnplannedFault> unplannedFaults,
+      List<ServerObservation> servers,
+      List<ServerObservation> finalServers,
+      boolean rateMeasured,
+      LoadObservation totalLoad,
+      @Nullable String earlyEnd,
+      @Nullable ProcessGraph topology,
+      boolean interrupted,
+      @Nullable RoundsFailure roundsFailure) {
+    this(
+        roles,
+        rounds,
+        harnessSteps,
+        unplannedFaults,
+        servers,
+        finalServers,
+        rateMeasured,
+        totalLoad,
+        earlyEnd,
+        topology,
+        interrupted,
+        roundsFailure,
+        List.of(),
+        List.of());
   }
 
   /** Creates observations as format 2 recorded them. */
