@@ -1,5 +1,6 @@
 package org.lossmeter.adapter;
 
+import java.time.Duration;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.rpc.RpcClient;
@@ -32,14 +33,13 @@ final class BuiltinFailoverTool implements FailoverTool {
 
   @Override
   public ManagerClient createClient(AdapterContext context, EventLoopGroup group) {
-    ManagerApi manager =
+    RpcClient<ManagerApi> manager =
         RpcClient.create(
-                ManagerApi.class, context.dialer(), Role.FAILOVER_MANAGER.formatName(1), group)
-            .getProxy();
+                ManagerApi.class, context.dialer(), Role.FAILOVER_MANAGER.formatName(1), group);
     return new ManagerClient() {
       @Override
-      public CompletableFuture<Void> requestSwitchover() {
-        return manager.requestSwitchover();
+      public CompletableFuture<Void> requestSwitchover(Duration expiry) {
+        return manager.getProxy(expiry).requestSwitchover();
       }
     };
   }

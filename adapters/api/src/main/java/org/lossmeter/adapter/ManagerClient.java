@@ -1,5 +1,6 @@
 package org.lossmeter.adapter;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,5 +26,13 @@ public interface ManagerClient extends ManagerApi {
   @Override
   default CompletableFuture<Void> requestSwitchover() {
     return CompletableFuture.failedFuture(new IOException("the failover tool has no switchover"));
+  }
+
+  /**
+   * Asks for a switchover that starts within {@code expiry} or never. The default suits a tool that
+   * cannot drop a late request.
+   */
+  default CompletableFuture<Void> requestSwitchover(Duration expiry) {
+    return requestSwitchover();
   }
 }

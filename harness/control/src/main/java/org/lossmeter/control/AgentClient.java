@@ -44,6 +44,11 @@ public final class AgentClient implements AutoCloseable {
     return api;
   }
 
+  /** Returns an interface whose calls the agent starts within {@code expiry} or never. */
+  public AgentApi getApi(Duration expiry) {
+    return client.getProxy(expiry);
+  }
+
   /** Runs the final read on the agent's machine and downloads its ranges. */
   public CompletableFuture<FinalRows> readRows(String attemptId, String node) {
     return downloadRows(attemptId, api.exportRows(attemptId, node));

@@ -1,5 +1,6 @@
 package org.lossmeter.rpc;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,6 +44,7 @@ public final class RpcClient<T> implements AutoCloseable {
   private final Handshake handshake;
   private final EventLoop loop;
   private final Function<ChannelHandler, ChannelFuture> connector;
+  private final Class<T> api;
   private final T proxy;
   private @Nullable RpcConnection connection;
   private @Nullable Channel channel;
@@ -58,9 +60,8 @@ public final class RpcClient<T> implements AutoCloseable {
     this.handshake = handshake;
     this.loop = loop;
     this.connector = connector;
-    this.proxy =
-        api.cast(
-            Proxy.newProxyInstance(api.getClassLoader(), new Class<?>[] {api}, this::invokeMethod));
+    this.api = api;
+    this.proxy = createProxy(null);
   }
 
   /** Creates a client of the process named {@code peer}. Link rules apply. */
@@ -115,7 +116,25 @@ public final class RpcClient<T> implements AutoCloseable {
     return proxy;
   }
 
-  private Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
+  /**
+   * Returns a proxy whose calls the server starts within {@code expiry} or never, even if it is
+   * paused or the network holds the request. An expired call fails with a {@link
+   * java.util.concurrent.TimeoutException} once the server has dropped it.
+   */
+  public T getProxy(Duration expiry) {
+    return createProxy(expiry);
+  }
+
+  private T createProxy(@Nullable Duration expiry) {
+    return api.cast(
+        Proxy.newProxyInstance(
+            api.getClassLoader(),
+            new Class<?>[] {api},
+            (target, method, arguments) -> invokeMethod(target, method, arguments, expiry)));
+  }
+
+  private Object invokeMethod(
+      Object target, Method method, Object @Nullable [] arguments, @Nullable Duration expiry)
       throws Throwable {
     if (method.getDeclaringClass() == Object.class) {
       return method.getName().equals("equals")
@@ -132,8 +151,9 @@ public final class RpcClient<T> implements AutoCloseable {
         Json.getMapper()
             .getNodeFactory()
             .rawValueNode(new RawValue(new String(encodedArguments, UTF_8)));
+    Long expiryNanos = expiry == null ? null : System.nanoTime() + expiry.toNanos();
     try {
-      loop.execute(() -> startCall(method, argumentTree, result));
+      loop.execute(() -> startCall(new RpcConnection.Call(method, argumentTree, expiryNanos, result)));
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(
           new IOException("RPC to " + peer + " failed: the event loop is shut down", e));
@@ -141,17 +161,16 @@ public final class RpcClient<T> implements AutoCloseable {
     return result;
   }
 
-  private void startCall(
-      Method method, JsonNode arguments, CompletableFuture<@Nullable Object> result) {
+  private void startCall(RpcConnection.Call call) {
     if (closed) {
-      result.completeExceptionally(
+      call.result().completeExceptionally(
           new IOException("RPC to " + peer + " failed: the client is closed"));
     } else if (connection == null || connection.hasFailed()) {
       connection = new RpcConnection(peer, loop);
-      connection.startCall(method, arguments, result);
+      connection.startCall(call);
       openChannel(connection);
     } else {
-      connection.startCall(method, arguments, result);
+      connection.startCall(call);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.lossmeter.rpc;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CountDownLatch;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -94,6 +97,44 @@ public class RpcTest {
     assertThat(api.repeatRule(rule, 2).join()).containsExactly(rule, rule);
     assertThat(api.echoBytes(bytes).join()).isEqualTo(bytes);
     assertThat(api.echoBytes(null).join()).isNull();
+  }
+
+  @Test
+  void dropsCallThatPausedServerReadsAfterItsExpiry() throws Exception {
+    EventLoopGroup serverGroup = EventLoops.createGroup(1, "paused-server");
+    server.close();
+    server = RpcServer.start(serverGroup, HOST, 0, HANDSHAKE, null, TestApi.class, new TestService());
+    RpcClient<TestApi> client = createClient(HANDSHAKE);
+    assertThat(client.getProxy(Duration.ofMinutes(1)).echoBytes(new byte[1]).join()).hasSize(1);
+    CountDownLatch paused = new CountDownLatch(1);
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    serverGroup.execute(
+        () -> {
+          paused.countDown();
+          resumption.join();
+        });
+    paused.await();
+
+    CompletableFuture<Void> expiring = client.getProxy(Duration.ofMillis(50)).withholdReply();
+    CompletableFuture<byte[]> lasting = client.getProxy(Duration.ofMinutes(1)).echoBytes(new byte[2]);
+    Thread.sleep(100);
+    resumption.complete(null);
+
+    assertThat(lasting.join()).hasSize(2);
+    assertThat(withheldCount).hasValue(0);
+    assertThatThrownBy(expiring::join).hasCauseInstanceOf(TimeoutException.class);
+    server.close();
+    EventLoops.shutDownGroup(serverGroup);
+  }
+
+  @Test
+  void keepsOrderOfCallsBehindOneThatAwaitsTheServersClock() {
+    RpcClient<TestApi> client = createClient(HANDSHAKE);
+
+    client.getProxy(Duration.ofMinutes(1)).withholdReply();
+    client.getProxy().echoBytes(null).join();
+
+    assertThat(withheldCount).hasValue(1);
   }
 
   @Test

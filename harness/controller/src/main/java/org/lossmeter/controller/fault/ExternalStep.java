@@ -105,7 +105,7 @@ final class ExternalStep {
         Map.of("step", name, "targets", String.join(",", targets), "addresses", formatAddresses());
     return context
         .timers()
-        .awaitReply(context.agents().getLocalAgent().runHook(hook, variables), timeout);
+        .awaitReply(context.agents().getLocalAgent().runHook(hook, variables, timeout), timeout);
   }
 
   private CompletableFuture<Void> awaitConfirmation() {

@@ -52,14 +52,14 @@ public final class StepInjector {
    */
   public CompletableFuture<Void> healProcesses(String idPrefix, List<String> targets) {
     return callHosts(
-            targets, listAllProcesses(), APPLY_TIMEOUT, agent -> agent.revertFaults(idPrefix))
+            targets, listAllProcesses(), APPLY_TIMEOUT, agent -> agent.revertFaults(idPrefix, APPLY_TIMEOUT))
         .thenCompose(
             replies -> Futures.awaitAll(agents.getHosts(targets).stream().map(replies::get)));
   }
 
   /** Ends the effects of one step, and fails unless every agent that it needs confirms it. */
   CompletableFuture<Void> revertStep(BoundStep bound) {
-    return requireConfirmations(bound, APPLY_TIMEOUT, agent -> agent.revertFaults(bound.id()))
+    return requireConfirmations(bound, APPLY_TIMEOUT, agent -> agent.revertFaults(bound.id(), APPLY_TIMEOUT))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -173,14 +173,14 @@ public final class StepInjector {
                         APPLY_TIMEOUT,
                         agent ->
                             onOwnAgent || !agents.getHosts(List.of(sender)).contains(agent)
-                                ? agent.discardFrom(sender)
+                                ? agent.discardFrom(sender, APPLY_TIMEOUT)
                                 : Futures.createCompleted())));
   }
 
   /** Fails unless every agent that the step needs confirms it. */
   CompletableFuture<Void> sendStep(BoundStep bound) {
     Duration timeout = bound.step().parameters().mayBlock() ? RESTART_TIMEOUT : APPLY_TIMEOUT;
-    return requireConfirmations(bound, timeout, agent -> agent.applyFault(bound));
+    return requireConfirmations(bound, timeout, agent -> agent.applyFault(bound, timeout));
   }
 
   private CompletableFuture<Void> requireConfirmations(

@@ -215,10 +215,8 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> requestSwitchover() {
-    return context
-        .timers()
-        .awaitReply(
-            context.cluster().requestSwitchover(), context.getFailoverSettings().deadline());
+    Duration timeout = context.getFailoverSettings().deadline();
+    return context.timers().awaitReply(context.cluster().requestSwitchover(timeout), timeout);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lossmeter.controller.port;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,21 +12,24 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
-/** One machine's {@link org.lossmeter.control.AgentApi} operations on the controller's attempt. */
+/**
+ * One machine's {@link org.lossmeter.control.AgentApi} operations on the controller's attempt. The
+ * agent starts a command within its {@code expiry} or never.
+ */
 public interface AgentPort {
   CompletableFuture<AttemptStatus> getAttempt();
 
   CompletableFuture<Void> recordFaultStart();
 
-  CompletableFuture<Void> applyFault(BoundStep step);
+  CompletableFuture<Void> applyFault(BoundStep step, Duration expiry);
 
-  CompletableFuture<Void> revertFaults(String idPrefix);
+  CompletableFuture<Void> revertFaults(String idPrefix, Duration expiry);
 
   CompletableFuture<List<StepEffect>> listFaultEffects(String stepId);
 
-  CompletableFuture<Void> discardFrom(String deadProcess);
+  CompletableFuture<Void> discardFrom(String deadProcess, Duration expiry);
 
-  CompletableFuture<Void> runHook(String hook, Map<String, String> variables);
+  CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry);
 
   CompletableFuture<String> takeCursor(String primary, String previousCursor);
 
@@ -33,7 +37,7 @@ public interface AgentPort {
 
   CompletableFuture<List<RoundFindings>> listRoundFindings();
 
-  CompletableFuture<Void> restoreNode(int round, String node, String primary, String cursor);
+  CompletableFuture<Void> restoreNode(int round, String node, String primary, String cursor, Duration expiry);
 
   CompletableFuture<List<RestoreObservation>> listRestoreObservations();
 

@@ -30,7 +30,7 @@ public interface ClusterPort {
 
   CompletableFuture<Void> setApplyStalled(String node, boolean stalled);
 
-  CompletableFuture<Void> requestSwitchover();
+  CompletableFuture<Void> requestSwitchover(Duration expiry);
 
   CompletableFuture<Void> prepareFinalRead(String node, Duration timeout);
 }

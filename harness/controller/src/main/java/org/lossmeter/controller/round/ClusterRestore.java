@@ -1,5 +1,6 @@
 package org.lossmeter.controller.round;
 
+import org.lossmeter.controller.agents.AgentGroup;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -207,7 +208,7 @@ final class ClusterRestore {
   /** A restore that fails may have found or repaired something first. */
   private CompletableFuture<Void> restoreNode(String node) {
     AgentPort agent = context.agents().getHost(node);
-    CompletableFuture<Void> restore = agent.restoreNode(roundNumber, node, read.node(), cursor);
+    CompletableFuture<Void> restore = agent.restoreNode(roundNumber, node, read.node(), cursor, AgentGroup.REPLY_TIMEOUT);
     return restore
         .exceptionally(failure -> null)
         .thenCompose(unused -> saveObservations(agent))

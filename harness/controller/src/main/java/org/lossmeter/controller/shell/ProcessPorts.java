@@ -72,7 +72,7 @@ public final class ProcessPorts {
                 thread.getLoop())),
         agent ->
             thread.confineReplies(
-                AgentPort.class, new RemoteAgent(agents.apply(agent).getApi(), plan.attemptId())),
+                AgentPort.class, new RemoteAgent(agents.apply(agent), plan.attemptId())),
         worker ->
             thread.confineReplies(
                 WorkerApi.class,

@@ -1,5 +1,7 @@
 package org.lossmeter.controller.shell;
 
+import org.lossmeter.control.AgentClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +18,13 @@ import org.lossmeter.recording.observation.StepEffect;
 
 /** An agent's RPC interface, bound to one attempt. */
 final class RemoteAgent implements AgentPort {
+  private final AgentClient client;
   private final AgentApi agent;
   private final String attemptId;
 
-  RemoteAgent(AgentApi agent, String attemptId) {
-    this.agent = agent;
+  RemoteAgent(AgentClient client, String attemptId) {
+    this.client = client;
+    this.agent = client.getApi();
     this.attemptId = attemptId;
   }
 
@@ -35,13 +39,13 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> applyFault(BoundStep step) {
-    return agent.applyFault(attemptId, step);
+  public CompletableFuture<Void> applyFault(BoundStep step, Duration expiry) {
+    return client.getApi(expiry).applyFault(attemptId, step);
   }
 
   @Override
-  public CompletableFuture<Void> revertFaults(String idPrefix) {
-    return agent.revertFaults(attemptId, idPrefix);
+  public CompletableFuture<Void> revertFaults(String idPrefix, Duration expiry) {
+    return client.getApi(expiry).revertFaults(attemptId, idPrefix);
   }
 
   @Override
@@ -50,13 +54,13 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> discardFrom(String deadProcess) {
-    return agent.discardFrom(attemptId, deadProcess);
+  public CompletableFuture<Void> discardFrom(String deadProcess, Duration expiry) {
+    return client.getApi(expiry).discardFrom(attemptId, deadProcess);
   }
 
   @Override
-  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
-    return agent.runHook(attemptId, hook, variables);
+  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry) {
+    return client.getApi(expiry).runHook(attemptId, hook, variables);
   }
 
   @Override
@@ -81,8 +85,8 @@ final class RemoteAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor) {
-    return agent.restoreNode(attemptId, round, node, primary, cursor);
+      int round, String node, String primary, String cursor, Duration expiry) {
+    return client.getApi(expiry).restoreNode(attemptId, round, node, primary, cursor);
   }
 
   @Override

@@ -84,8 +84,8 @@ final class RemoteCluster implements ClusterPort {
   }
 
   @Override
-  public CompletableFuture<Void> requestSwitchover() {
-    return manager.requestSwitchover();
+  public CompletableFuture<Void> requestSwitchover(Duration expiry) {
+    return manager.requestSwitchover(expiry);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.controller;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,7 +130,7 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> applyFault(BoundStep bound) {
+  public CompletableFuture<Void> applyFault(BoundStep bound, Duration expiry) {
     if (bound.step().action() == droppedAction) {
       return new CompletableFuture<>();
     }
@@ -155,7 +156,7 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> revertFaults(String idPrefix) {
+  public CompletableFuture<Void> revertFaults(String idPrefix, Duration expiry) {
     return handleRequest(
             () ->
                 steps.stream()
@@ -185,12 +186,12 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> discardFrom(String deadProcess) {
+  public CompletableFuture<Void> discardFrom(String deadProcess, Duration expiry) {
     return handleRequest(() -> {});
   }
 
   @Override
-  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
+  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry) {
     return handleRequest(() -> {}).thenCompose(unused -> hookExit);
   }
 
@@ -216,7 +217,7 @@ final class FakeAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor) {
+      int round, String node, String primary, String cursor, Duration expiry) {
     return handleRequest(restoreListener)
         .thenCompose(unused -> cluster.getStatus(primary))
         .thenAccept(status -> cluster.setReplica(node, status.term(), primary));

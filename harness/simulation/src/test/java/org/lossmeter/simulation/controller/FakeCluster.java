@@ -165,7 +165,7 @@ final class FakeCluster implements ClusterPort {
   }
 
   @Override
-  public CompletableFuture<Void> requestSwitchover() {
+  public CompletableFuture<Void> requestSwitchover(Duration expiry) {
     return Futures.createCompleted();
   }
 

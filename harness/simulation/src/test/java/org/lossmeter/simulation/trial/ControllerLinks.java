@@ -1,5 +1,7 @@
 package org.lossmeter.simulation.trial;
 
+import java.util.concurrent.TimeoutException;
+import java.time.Duration;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
@@ -62,9 +64,21 @@ final class ControllerLinks {
     return result;
   }
 
-  /** Returns a client of {@code server}, whose methods must all return futures. */
-  <T> T createClient(Class<T> type, String host, Host target, Supplier<T> server) {
+  /** Returns {@code operation}, which fails instead once {@code expiry} has passed. */
+  <T> Supplier<CompletableFuture<T>> expireAfter(
+      Duration expiry, Supplier<CompletableFuture<T>> operation) {
+    long expiryMillis = environment.getSimulator().getNowMillis() + expiry.toMillis();
+    return () ->
+        environment.getSimulator().getNowMillis() > expiryMillis
+            ? CompletableFuture.failedFuture(new TimeoutException("the call expired"))
+            : operation.get();
+  }
 
+  /**
+   * Returns a client of {@code server}, whose methods must all return futures. A last parameter of
+   * type {@link Duration} is the call's expiry.
+   */
+  <T> T createClient(Class<T> type, String host, Host target, Supplier<T> server) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
@@ -75,12 +89,16 @@ final class ControllerLinks {
                   case "hashCode" -> host.hashCode();
                   default -> {
                     requestListener.accept(method);
+                    Supplier<CompletableFuture<Object>> operation =
+                        () ->
+                            ((CompletableFuture<?>) invokeMethod(server.get(), method, arguments))
+                                .thenApply(Object.class::cast);
                     yield callHost(
                         host,
                         target,
-                        () ->
-                            ((CompletableFuture<?>) invokeMethod(server.get(), method, arguments))
-                                .thenApply(Object.class::cast));
+                        arguments != null && arguments[arguments.length - 1] instanceof Duration expiry
+                            ? expireAfter(expiry, operation)
+                            : operation);
                   }
                 }));
   }

@@ -65,7 +65,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   /** An agent's link rules and disk faults end with its processes. */
   void dropFaults() {
-    revertFaults("");
+    revertFaults("", Duration.ZERO);
     faults.clear();
   }
 
@@ -93,7 +93,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> applyFault(BoundStep bound) {
+  public CompletableFuture<Void> applyFault(BoundStep bound, Duration expiry) {
     AppliedFault fault = new AppliedFault(environment, bound);
     faults.add(fault);
     Duration duration = bound.findAgentTimeout(environment.plan().settings().failover().deadline());
@@ -124,7 +124,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> revertFaults(String idPrefix) {
+  public CompletableFuture<Void> revertFaults(String idPrefix, Duration expiry) {
     faults.stream()
         .filter(fault -> fault.getId().startsWith(idPrefix))
         .forEach(AppliedFault::revertEffects);
@@ -142,12 +142,12 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   /** A simulated replication link already discards the messages of a dead sender. */
   @Override
-  public CompletableFuture<Void> discardFrom(String deadProcess) {
+  public CompletableFuture<Void> discardFrom(String deadProcess, Duration expiry) {
     return CompletableFuture.completedFuture(null);
   }
 
   @Override
-  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables) {
+  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry) {
     return CompletableFuture.failedFuture(new IOException("hook " + hook + " is not configured"));
   }
 
@@ -176,7 +176,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
 
   @Override
   public CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor) {
+      int round, String node, String primary, String cursor, Duration expiry) {
     SimulatedCluster cluster = environment.cluster();
     environment.truth().recordRestore(environment.listPrimaries());
     if (!cluster.getNode(primary).isPrimary() || cluster.getNode(node).isPrimary()) {

@@ -113,9 +113,9 @@ final class SimulatedClusterPort implements ClusterPort {
   }
 
   @Override
-  public CompletableFuture<Void> requestSwitchover() {
+  public CompletableFuture<Void> requestSwitchover(Duration expiry) {
     truth.recordDisruption();
-    return links.callHost(SimulatedManager.NAME, cluster.getManager()::requestSwitchover);
+    return links.callHost(SimulatedManager.NAME, links.expireAfter(expiry, cluster.getManager()::requestSwitchover));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lossmeter.rpc.call;
 
+import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -22,12 +23,14 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final Map<String, Method> methods;
   private final Object implementation;
   private final int maxResponseFrames;
+  private final LongSupplier clock;
 
   public RequestHandler(Map<String, Method> methods, Object implementation) {
-    this(methods, implementation, RpcProtocol.MAX_RESPONSE_FRAMES);
+    this(methods, implementation, RpcProtocol.MAX_RESPONSE_FRAMES, System::nanoTime);
   }
 
-  RequestHandler(Map<String, Method> methods, Object implementation, int maxResponseFrames) {
+  RequestHandler(Map<String, Method> methods, Object implementation, int maxResponseFrames, LongSupplier clock) {
+ this.clock = clock;
     this.maxResponseFrames = maxResponseFrames;
     this.methods = methods;
     this.implementation = implementation;
@@ -36,13 +39,8 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     RpcProtocol.Request request = RpcProtocol.decodeMessage(frame, RpcProtocol.Request.class);
-    invokeMethod(request)
-        .thenApply(
-            result ->
-                RpcProtocol.encodeResponse(
-                    new RpcProtocol.Response(
-                        request.id(), Json.getMapper().valueToTree(result), null),
-                    maxResponseFrames))
+    handleRequest(request)
+        .thenApply(response -> RpcProtocol.encodeResponse(response, maxResponseFrames))
         .exceptionally(failure -> encodeFailure(request, failure))
         // One task writes all frames, so that those of two responses never interleave.
         .thenAcceptAsync(
@@ -58,7 +56,22 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  private CompletableFuture<RpcProtocol.Response> handleRequest(RpcProtocol.Request request) {
+    Long expiryNanos = request.expiryNanos();
+    if (expiryNanos != null && clock.getAsLong() - expiryNanos > 0) {
+      LOGGER.warn("Dropping an expired call of {}", request.method());
+      return CompletableFuture.completedFuture(new RpcProtocol.Response(request.id(), null, null, true, clock.getAsLong()));
+    }
+    return invokeMethod(request)
+        .thenApply(
+            result ->
+                new RpcProtocol.Response(request.id(), Json.getMapper().valueToTree(result), null, false, clock.getAsLong()));
+  }
+
   private CompletableFuture<?> invokeMethod(RpcProtocol.Request request) {
+    if (request.method().equals(RpcProtocol.CLOCK_METHOD)) {
+      return CompletableFuture.completedFuture(null);
+    }
     Method method = methods.get(request.method());
     int argumentCount = request.arguments().size();
     if (method == null || method.getParameterCount() != argumentCount) {
@@ -82,7 +95,7 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private List<ByteBuf> encodeFailure(RpcProtocol.Request request, Throwable failure) {
     LOGGER.debug("Call of {} failed", request.method(), failure);
     return RpcProtocol.encodeResponse(
-        new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure)),
+        new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure), false, clock.getAsLong()),
         maxResponseFrames);
   }
 

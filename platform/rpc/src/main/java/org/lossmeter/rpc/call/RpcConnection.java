@@ -1,5 +1,9 @@
 package org.lossmeter.rpc.call;
 
+import org.lossmeter.common.Json;
+import java.util.concurrent.TimeoutException;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -31,14 +35,28 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long MAX_UNSENT_BYTES = 4L * RpcProtocol.MAX_FRAME_BYTES;
 
-  private record Call(
-      Method method, JsonNode arguments, CompletableFuture<@Nullable Object> result) {}
+  private static final long CLOCK_REQUEST_ID = -1;
+
+  /**
+   * One call of {@code method}.
+   *
+   * @param expiryNanos the {@link System#nanoTime} after which the server must not start the call;
+   *     null if it never expires
+   */
+  public record Call(
+      Method method,
+      JsonNode arguments,
+      @Nullable Long expiryNanos,
+      CompletableFuture<@Nullable Object> result) {}
 
   private final String peer;
   private final EventLoop loop;
   private final int maxResponseFrames;
   private final Map<Long, Call> pendingCalls = new LinkedHashMap<>();
   private final List<byte[]> responseFrames = new ArrayList<>();
+  private final Queue<Long> unsentIds = new ArrayDeque<>();
+  private final ServerClock serverClock = new ServerClock();
+  private boolean clockRequested;
   private @Nullable Channel channel;
   private long nextId;
   private boolean failed;
@@ -57,9 +75,9 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return failed;
   }
 
-  /** Sends a call once connected, unless the caller has completed {@code result} by then. */
-  public void startCall(
-      Method method, JsonNode arguments, CompletableFuture<@Nullable Object> result) {
+  /** Sends {@code call} once connected, unless the caller has completed its result by then. */
+  public void startCall(Call call) {
+    CompletableFuture<@Nullable Object> result = call.result();
     if (pendingCalls.size() >= MAX_PENDING_CALLS
         || (channel != null
             && channel.isActive()
@@ -69,10 +87,10 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     long id = nextId++;
-    Call call = new Call(method, arguments, result);
     pendingCalls.put(id, call);
     result.whenCompleteAsync((value, failure) -> pendingCalls.remove(id), loop);
-    sendCall(id, call);
+    unsentIds.add(id);
+    sendCalls();
   }
 
   /** Fails every pending call with an IOException that describes {@code cause}. */
@@ -88,25 +106,53 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
     pendingCalls.values().forEach(call -> call.result().completeExceptionally(failure));
   }
 
-  private void sendCall(long id, Call call) {
-    if (channel == null || call.result().isDone()) {
-      return;
+  /** A call with an expiry needs the server's clock, and later calls wait behind it. */
+  private void sendCalls() {
+    while (channel != null && !unsentIds.isEmpty()) {
+      Call call = pendingCalls.get(unsentIds.peek());
+      if (call == null || call.result().isDone()) {
+        unsentIds.remove();
+      } else if (call.expiryNanos() == null || serverClock.isKnown(System.nanoTime())) {
+        sendCall(channel, unsentIds.remove(), call);
+      } else {
+        requestClock(channel);
+        return;
+      }
     }
+  }
+
+  private void sendCall(Channel activeChannel, long id, Call call) {
+    Long expiryNanos =
+        call.expiryNanos() == null ? null : serverClock.toServerNanos(call.expiryNanos());
     try {
-      channel
-          .writeAndFlush(
-              RpcProtocol.encodeMessage(
-                  new RpcProtocol.Request(id, call.method().getName(), call.arguments())))
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      sendRequest(
+          activeChannel,
+          new RpcProtocol.Request(id, call.method().getName(), call.arguments(), expiryNanos));
     } catch (IllegalArgumentException e) {
       call.result().completeExceptionally(e);
     }
   }
 
+  private void requestClock(Channel activeChannel) {
+    if (!clockRequested) {
+      clockRequested = true;
+      sendRequest(
+          activeChannel,
+          new RpcProtocol.Request(
+              CLOCK_REQUEST_ID, RpcProtocol.CLOCK_METHOD, Json.getMapper().createArrayNode(), null));
+    }
+  }
+
+  private static void sendRequest(Channel activeChannel, RpcProtocol.Request request) {
+    activeChannel
+        .writeAndFlush(RpcProtocol.encodeMessage(request))
+        .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
-    pendingCalls.forEach(this::sendCall);
+    sendCalls();
   }
 
   @Override
@@ -121,11 +167,18 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
     ByteBuf message = Unpooled.wrappedBuffer(responseFrames.toArray(byte[][]::new));
     responseFrames.clear();
     RpcProtocol.Response response = RpcProtocol.decodeMessage(message, RpcProtocol.Response.class);
+    serverClock.recordReading(response.clockNanos(), System.nanoTime());
+    clockRequested &= response.id() != CLOCK_REQUEST_ID;
+    sendCalls();
     Call call = pendingCalls.get(response.id());
     if (call == null) {
       return;
     }
-    if (response.error() != null) {
+    if (response.expired()) {
+      call.result()
+          .completeExceptionally(
+              new TimeoutException(call.method().getName() + " expired before " + peer + " read it"));
+    } else if (response.error() != null) {
       call.result().completeExceptionally(new RpcException(response.error()));
     } else {
       ParameterizedType futureType = (ParameterizedType) call.method().getGenericReturnType();

@@ -23,9 +23,16 @@ public final class RpcProtocol {
   /** A longer response does not fit into an array. */
   static final int MAX_RESPONSE_FRAMES = Integer.MAX_VALUE / MAX_FRAME_BYTES;
 
-  record Request(long id, String method, JsonNode arguments) {}
+  /** Calls nothing, and only fetches the server's clock. No Java method has this name. */
+  static final String CLOCK_METHOD = "";
 
-  record Response(long id, @Nullable JsonNode result, @Nullable String error) {}
+  /** The server calls nothing once its monotonic clock has passed {@code expiryNanos}. */
+  record Request(long id, String method, JsonNode arguments, @Nullable Long expiryNanos) {}
+
+  /** {@code clockNanos} is the server's monotonic time. */
+  record Response(
+      long id, @Nullable JsonNode result, @Nullable String error, boolean expired, long clockNanos) {
+}
 
   private RpcProtocol() {}
 

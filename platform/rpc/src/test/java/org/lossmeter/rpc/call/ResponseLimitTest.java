@@ -27,7 +27,7 @@ public class ResponseLimitTest {
   private static final int MAX_RESPONSE_BYTES = MAX_FRAME_COUNT * RpcProtocol.MAX_FRAME_BYTES - 1;
 
   /** The text has two parts, because Jackson reads no string of over 20 million characters. */
-  private static final int ENVELOPE_BYTES = "{\"id\":0,\"result\":[\"\",\"\"]}".length();
+  private static final int ENVELOPE_BYTES = "{\"id\":0,\"result\":[\"\",\"\"],\"expired\":false,\"clock_nanos\":0}".length();
 
   private static final Map<String, Method> METHODS = RpcProtocol.indexMethods(TextApi.class);
 
@@ -82,7 +82,7 @@ public class ResponseLimitTest {
         length ->
             CompletableFuture.completedFuture(
                 List.of("x".repeat(length / 2), "x".repeat(length - length / 2)));
-    server.pipeline().addLast(new RequestHandler(METHODS, service, serverFrameLimit));
+    server.pipeline().addLast(new RequestHandler(METHODS, service, serverFrameLimit, () -> 0));
     client.pipeline().addLast(connection).fireChannelActive();
   }
 
@@ -90,9 +90,9 @@ public class ResponseLimitTest {
   private CompletableFuture<@Nullable Object> requestResponse(int responseBytes) {
     CompletableFuture<@Nullable Object> result = new CompletableFuture<>();
     connection.startCall(
-        METHODS.get("createText"),
+new RpcConnection.Call(METHODS.get("createText"),
         Json.getMapper().valueToTree(List.of(responseBytes - ENVELOPE_BYTES)),
-        result);
+        null, result));
     server.writeInbound(client.<Object>readOutbound());
     while (client.isOpen() && !server.outboundMessages().isEmpty()) {
       client.writeInbound(server.<Object>readOutbound());
