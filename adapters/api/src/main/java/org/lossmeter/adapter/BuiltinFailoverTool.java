@@ -1,7 +1,7 @@
 package org.lossmeter.adapter;
 
-import java.time.Duration;
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.rpc.RpcClient;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -35,7 +35,7 @@ final class BuiltinFailoverTool implements FailoverTool {
   public ManagerClient createClient(AdapterContext context, EventLoopGroup group) {
     RpcClient<ManagerApi> manager =
         RpcClient.create(
-                ManagerApi.class, context.dialer(), Role.FAILOVER_MANAGER.formatName(1), group);
+            ManagerApi.class, context.dialer(), Role.FAILOVER_MANAGER.formatName(1), group);
     return new ManagerClient() {
       @Override
       public CompletableFuture<Void> requestSwitchover(Duration expiry) {

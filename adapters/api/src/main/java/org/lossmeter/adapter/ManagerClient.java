@@ -1,7 +1,7 @@
 package org.lossmeter.adapter;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**

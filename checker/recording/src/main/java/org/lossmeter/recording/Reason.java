@@ -31,6 +31,8 @@ public enum Reason implements SnakeCaseLabeled {
   ROUND_READ_FAILED,
   /** The cluster did not return to healthy replication after a round. */
   RESTORE_FAILED,
+  /** A recorded stall of lossmeter's own processes explains why a primary was not verified. */
+  HARNESS_STALLED,
   /** The servers ran without one of the user's files, which could not be read. */
   UNREAD_CONFIGURATION
 }

@@ -81,6 +81,9 @@ public enum ReasonDetail {
   UNSETTLED(
       Reason.NOT_SETTLED,
       "%s was not the only primary, with no election, from failover.settle_time before the read to its end"),
+  EFFECTS_UNENDED(Reason.NOT_SETTLED, "the effects of the fault were not seen to end"),
+  NODE_NOT_RECOVERED(Reason.NOT_SETTLED, "%s reported no role after step '%s' started it"),
+  HARNESS_STALLED(Reason.HARNESS_STALLED, "%s during the round"),
   NO_READ(Reason.UNREAD_PRIMARY, "no read of the primary covered the writes around the fault"),
   UNREAD_SUCCESSOR(
       Reason.UNREAD_PRIMARY,

@@ -13,7 +13,9 @@ public final class Terms {
 
   private Terms() {}
 
-  /** Returns a number that each election raises by one, and that no {@code promote} step changes. */
+  /**
+   * Returns a number that each election raises by one, and that no {@code promote} step changes.
+   */
   public static long getElection(long term) {
     return term / STEPS_PER_ELECTION;
   }

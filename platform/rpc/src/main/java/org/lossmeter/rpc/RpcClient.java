@@ -1,6 +1,5 @@
 package org.lossmeter.rpc;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -153,7 +153,8 @@ public final class RpcClient<T> implements AutoCloseable {
             .rawValueNode(new RawValue(new String(encodedArguments, UTF_8)));
     Long expiryNanos = expiry == null ? null : System.nanoTime() + expiry.toNanos();
     try {
-      loop.execute(() -> startCall(new RpcConnection.Call(method, argumentTree, expiryNanos, result)));
+      loop.execute(
+          () -> startCall(new RpcConnection.Call(method, argumentTree, expiryNanos, result)));
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(
           new IOException("RPC to " + peer + " failed: the event loop is shut down", e));
@@ -163,8 +164,9 @@ public final class RpcClient<T> implements AutoCloseable {
 
   private void startCall(RpcConnection.Call call) {
     if (closed) {
-      call.result().completeExceptionally(
-          new IOException("RPC to " + peer + " failed: the client is closed"));
+      call.result()
+          .completeExceptionally(
+              new IOException("RPC to " + peer + " failed: the client is closed"));
     } else if (connection == null || connection.hasFailed()) {
       connection = new RpcConnection(peer, loop);
       connection.startCall(call);

@@ -1,8 +1,5 @@
 package org.lossmeter.rpc;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -16,10 +13,13 @@ import io.netty.channel.EventLoopGroup;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -103,7 +103,8 @@ public class RpcTest {
   void dropsCallThatPausedServerReadsAfterItsExpiry() throws Exception {
     EventLoopGroup serverGroup = EventLoops.createGroup(1, "paused-server");
     server.close();
-    server = RpcServer.start(serverGroup, HOST, 0, HANDSHAKE, null, TestApi.class, new TestService());
+    server =
+        RpcServer.start(serverGroup, HOST, 0, HANDSHAKE, null, TestApi.class, new TestService());
     RpcClient<TestApi> client = createClient(HANDSHAKE);
     assertThat(client.getProxy(Duration.ofMinutes(1)).echoBytes(new byte[1]).join()).hasSize(1);
     CountDownLatch paused = new CountDownLatch(1);
@@ -116,7 +117,8 @@ public class RpcTest {
     paused.await();
 
     CompletableFuture<Void> expiring = client.getProxy(Duration.ofMillis(50)).withholdReply();
-    CompletableFuture<byte[]> lasting = client.getProxy(Duration.ofMinutes(1)).echoBytes(new byte[2]);
+    CompletableFuture<byte[]> lasting =
+        client.getProxy(Duration.ofMinutes(1)).echoBytes(new byte[2]);
     Thread.sleep(100);
     resumption.complete(null);
 

@@ -14,6 +14,7 @@ import org.lossmeter.common.fact.ActionProperties;
  * @param startMillis a time before the injection began
  * @param endMillis when the step's effect had ended; null if that was not observed
  * @param detail the error of a failed step, or else a remark that may be empty
+ * @param failure why the step was not confirmed; null if it was, or is still running
  * @param properties null in format 2; see {@link #resolveProperties}
  */
 public record StepObservation(
@@ -26,7 +27,26 @@ public record StepObservation(
     Status status,
     String detail,
     List<StepEffect> effects,
-    @Nullable ActionProperties properties) {
+    @Nullable ActionProperties properties,
+    @Nullable Failure failure) {
+  /** What the controller observed instead of a step's confirmation. */
+  public enum Failure {
+    /** An agent answered neither the step nor a request for its uptime in time. */
+    @JsonProperty("agent_stalled")
+    AGENT_STALLED,
+    /** The step exceeded its timeout, and no agent was seen to stall. */
+    @JsonProperty("timed_out")
+    TIMED_OUT,
+    /** An agent, hook or server returned an error. */
+    @JsonProperty("error")
+    ERROR,
+    /** The step's trigger did not fire within {@code failover.deadline}. */
+    @JsonProperty("trigger_missed")
+    TRIGGER_MISSED,
+    @JsonProperty("controller_replaced")
+    CONTROLLER_REPLACED
+  }
+
   public enum Status {
     /** The agents, hook or operator reported that they applied the step. This is no effect. */
     @JsonProperty("applied")
@@ -56,6 +76,32 @@ public record StepObservation(
     if (properties == null) {
       Format2Facts.describeAction(action);
     }
+  }
+
+  /** Creates a step without a {@link Failure}. */
+  public StepObservation(
+      String name,
+      String action,
+      List<String> targets,
+      List<String> peers,
+      long startMillis,
+      @Nullable Long endMillis,
+      Status status,
+      String detail,
+      List<StepEffect> effects,
+      @Nullable ActionProperties properties) {
+    this(
+        name,
+        action,
+        targets,
+        peers,
+        startMillis,
+        endMillis,
+        status,
+        detail,
+        effects,
+        properties,
+        null);
   }
 
   /** Creates a step as format 2 recorded it. */

@@ -34,7 +34,8 @@ public final class SampleRules {
           Reason.UNPLANNED_DATABASE_FAULT,
           Reason.NO_ACKS_BEFORE_FAULT,
           Reason.UNDER_LOAD,
-          Reason.INSUFFICIENT_ACKS);
+          Reason.INSUFFICIENT_ACKS,
+          Reason.HARNESS_STALLED);
 
   private SampleRules() {}
 
@@ -54,6 +55,13 @@ public final class SampleRules {
       boolean explained = machineFailed && lacksOnlyVerification();
       if (LossBounds.ZERO.equals(bounds) && (explained || hasOnlyReasons())) {
         return RoundClass.EXCLUDED;
+      }
+      if (reasons.contains(Reason.HARNESS_STALLED)
+          && !hasOnlyReasons()
+          && hasOnlyReasons(Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY)) {
+        return LossBounds.ZERO.equals(bounds) && hasOnlyReasons(Reason.NOT_SETTLED)
+            ? RoundClass.EXCLUDED
+            : RoundClass.UNCOVERED;
       }
       return explained || (workerFailed && hasOnlyUncoveredWrites())
           ? RoundClass.UNCOVERED

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -23,10 +24,31 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
     }
     if (read != null) {
       checkPromotion(read);
-      if (!hasSettled(read)) {
+      Long effectsEndMillis = round.observed().effectsEndMillis();
+      if (effectsEndMillis == null) {
+        describeUnendedEffects();
+      } else if (!hasSettled(read, effectsEndMillis)) {
         reasons.add(ReasonDetail.UNSETTLED, read.node());
       }
     }
+  }
+
+  /** A node that is still starting may yet become writable. */
+  private void describeUnendedEffects() {
+    reasons.add(ReasonDetail.EFFECTS_UNENDED);
+    for (StepObservation step : round.observed().steps()) {
+      step.targets().stream()
+          .filter(node -> step.action().equals("restart") && history.listNodes().contains(node))
+          .filter(node -> !hasReportedRole(node, step.startMillis()))
+          .forEach(node -> reasons.add(ReasonDetail.NODE_NOT_RECOVERED, node, step.name()));
+    }
+  }
+
+  private boolean hasReportedRole(String node, long afterMillis) {
+    return round.rounds().observations.roles().stream()
+        .filter(role -> role.node().equals(node) && role.millis() > afterMillis)
+        .filter(role -> role.millis() <= round.observed().findEndMillis())
+        .anyMatch(role -> role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA);
   }
 
   /** Returns whether the rows of {@code read} were compared with the round's writes. */
@@ -79,12 +101,8 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
         .anyMatch(marker -> acks.getRanges(marker.getKey()).getMaximum() > marker.getValue());
   }
 
-  private boolean hasSettled(ReadObservation read) {
+  private boolean hasSettled(ReadObservation read, long fromMillis) {
     long settleMillis = getTrial().findMillis("/failover/settle_time").orElse(Long.MAX_VALUE);
-    Long fromMillis = round.observed().effectsEndMillis();
-    if (fromMillis == null) {
-      return false;
-    }
     Optional<RoleObservation> settled =
         history.findSettlement(fromMillis, read.startMillis(), settleMillis);
     return settled.filter(primary -> primary.node().equals(read.node())).isPresent()

@@ -259,11 +259,18 @@ public record HarnessFailureRules(
             1 + Lists.countMatches(rounds, round -> round.findEndMillis() <= startMillis));
   }
 
-  /** A failed step explains a cluster without a single primary, but no failed read of one. */
+  /**
+   * A failed step explains a cluster without a single primary, but no failed read of one. Two
+   * primaries after a stall are the failover tool's.
+   */
   private static Invalidity attributeToStep(
       int number, RoundObservation round, Invalidity failure) {
     return findFailedStep(round)
         .filter(step -> failure.reason() != Reason.FINAL_READ_FAILED)
+        .filter(
+            step ->
+                step.failure() != StepObservation.Failure.AGENT_STALLED
+                    || failure.reason() != Reason.MULTIPLE_PRIMARIES)
         .map(
             step ->
                 InvalidityRules.describeHarnessError(

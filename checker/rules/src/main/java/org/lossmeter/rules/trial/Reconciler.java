@@ -120,6 +120,8 @@ public final class Reconciler {
       if (!rounds.hasFinalRead() && counts.lost() > 0) {
         rules.checkUnplannedEvents(reasons);
       }
+      new StallRules(observed, rounds.observations.roles(), rounds.agentPauses)
+          .explainReasons(reasons);
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts, unverified.countInRound(number));
       Optional<RoleObservation> oldPrimary = rules.findOldPrimary();

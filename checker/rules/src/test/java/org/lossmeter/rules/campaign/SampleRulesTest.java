@@ -37,7 +37,8 @@ class SampleRulesTest {
           "unplanned_database_fault",
           "no_acks_before_fault",
           "under_load",
-          "insufficient_acks");
+          "insufficient_acks",
+          "harness_stalled");
 
   private final RoundsBuilder builder = new RoundsBuilder(3, 2);
 
@@ -54,6 +55,26 @@ class SampleRulesTest {
     assertThat(
             SampleRules.mayHaveLostWrites(createRound(1, 0, 0, reason).toFindings(true, List.of())))
         .isEqualTo(expected == RoundClass.UNRESOLVED);
+  }
+
+  @Test
+  void stalledRoundIsExcludedOnlyIfEveryPrimaryWasRead() {
+    assertThat(
+            SampleRules.classifyRound(
+                createRound(1, 0, 0, Reason.HARNESS_STALLED, Reason.NOT_SETTLED)))
+        .isEqualTo(RoundClass.EXCLUDED);
+    assertThat(
+            SampleRules.classifyRound(
+                createRound(1, 0, 0, Reason.HARNESS_STALLED, Reason.UNREAD_PRIMARY)))
+        .isEqualTo(RoundClass.UNCOVERED);
+    assertThat(
+            SampleRules.classifyRound(
+                createRound(1, 1, 0, Reason.HARNESS_STALLED, Reason.NOT_SETTLED)))
+        .isEqualTo(RoundClass.UNCOVERED);
+    assertThat(
+            SampleRules.classifyRound(
+                createRound(1, 0, 0, Reason.HARNESS_STALLED, Reason.NOT_SETTLED, Reason.ANOMALY)))
+        .isEqualTo(RoundClass.UNRESOLVED);
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -295,17 +294,18 @@ class EvidenceRulesTest {
     effectsEndMillis = null;
 
     assertThat(findReasons()).containsKey(Reason.NOT_SETTLED);
-    String reasons = findReasons().toString();
-    KnownIssue.expectFailure(
-        "failed-restart-blames-primary",
-        () -> assertThat(reasons).doesNotContain("was not the only primary"));
+    assertThat(findReasons().toString()).doesNotContain("was not the only primary");
+
+    steps.add(createStep("return", "restart", 9_500, List.of(), StepEffect.ofProcess(OLD, 1)));
+    assertThat(findReasons().get(Reason.NOT_SETTLED))
+        .contains(OLD + " reported no role after step 'return' started it");
   }
 
   @Test
   void gapInTheObservationsIsNoEvidenceOfSettling() {
     observeRole(10_000, OTHER, NodeRole.UNOBSERVED, 0);
     observeRole(17_000, OTHER, NodeRole.REPLICA, 2);
-    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED);
+    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED, Reason.HARNESS_STALLED);
   }
 
   @Test

@@ -57,7 +57,7 @@ class FailoverRulesTest {
   @Test
   void effectWithoutAnObservedEndPreventsSettling() {
     effectsEndMillis = null;
-    assertThat(describeReasons()).startsWith("database-2 was not the only primary");
+    assertThat(describeReasons()).isEqualTo("the effects of the fault were not seen to end");
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.agents.ProcessWatch;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
@@ -39,11 +41,19 @@ public final class StepInjector {
   private final AttemptPlan plan;
   private final AgentGroup agents;
   private final ProcessWatch processWatch;
+  private final Timers timers;
+  private boolean agentStalled;
 
   public StepInjector(TrialContext context) {
     this.plan = context.plan();
     this.agents = context.agents();
     this.processWatch = context.processWatch();
+    this.timers = context.timers();
+  }
+
+  /** Returns whether an agent left a command and a request for its uptime unanswered. */
+  boolean hasAgentStalled() {
+    return agentStalled;
   }
 
   /**
@@ -52,14 +62,18 @@ public final class StepInjector {
    */
   public CompletableFuture<Void> healProcesses(String idPrefix, List<String> targets) {
     return callHosts(
-            targets, listAllProcesses(), APPLY_TIMEOUT, agent -> agent.revertFaults(idPrefix, APPLY_TIMEOUT))
+            targets,
+            listAllProcesses(),
+            APPLY_TIMEOUT,
+            agent -> agent.revertFaults(idPrefix, APPLY_TIMEOUT))
         .thenCompose(
             replies -> Futures.awaitAll(agents.getHosts(targets).stream().map(replies::get)));
   }
 
   /** Ends the effects of one step, and fails unless every agent that it needs confirms it. */
   CompletableFuture<Void> revertStep(BoundStep bound) {
-    return requireConfirmations(bound, APPLY_TIMEOUT, agent -> agent.revertFaults(bound.id(), APPLY_TIMEOUT))
+    return requireConfirmations(
+            bound, APPLY_TIMEOUT, agent -> agent.revertFaults(bound.id(), APPLY_TIMEOUT))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -201,7 +215,29 @@ public final class StepInjector {
         targets.stream().allMatch(this::isUnderTest)
             ? required
             : agents.getHosts(Stream.concat(targets.stream(), peers.stream()).toList());
-    return agents.callAgents(required, recipients, timeout, request);
+    return agents.callAgents(
+        required,
+        recipients,
+        timeout,
+        agent -> {
+          CompletableFuture<T> reply = request.apply(agent);
+          if (required.contains(agent)) {
+            detectStall(agent, reply, timeout.dividedBy(3));
+          }
+          return reply;
+        });
+  }
+
+  /** Tells a stalled agent from a slow command, before the command's own timeout. */
+  private void detectStall(AgentPort agent, CompletableFuture<?> reply, Duration probeTimeout) {
+    timers
+        .awaitReply(reply.handle((value, failure) -> true), probeTimeout)
+        .exceptionallyCompose(
+            slow -> timers.awaitReply(agent.readUptime().thenApply(uptime -> true), probeTimeout))
+        .whenComplete(
+            (unused, failure) ->
+                agentStalled |=
+                    failure != null && Failures.unwrapFailure(failure) instanceof TimeoutException);
   }
 
   private List<AgentPort> findRequiredHosts(List<String> targets, List<String> peers) {

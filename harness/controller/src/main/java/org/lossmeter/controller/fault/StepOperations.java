@@ -17,6 +17,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.BurstRun;
 import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
@@ -76,6 +77,16 @@ final class StepOperations implements StepDriver {
   /** Returns whether an agent returned an error that neither a timeout nor a server can explain. */
   boolean hasAgentFailed() {
     return agentFailed;
+  }
+
+  StepObservation.Failure classifyFailure(Throwable failure) {
+    Throwable cause = Failures.unwrapFailure(failure);
+    if (!(cause instanceof TimeoutException || cause.getCause() instanceof TimeoutException)) {
+      return StepObservation.Failure.ERROR;
+    }
+    return injector.hasAgentStalled()
+        ? StepObservation.Failure.AGENT_STALLED
+        : StepObservation.Failure.TIMED_OUT;
   }
 
   boolean hasSeenPromotion() {

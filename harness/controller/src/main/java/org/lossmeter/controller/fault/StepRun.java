@@ -35,6 +35,7 @@ final class StepRun {
   private StepObservation.@Nullable Status status;
 
   private String detail = "the controller was replaced during the step";
+  private StepObservation.@Nullable Failure failureKind;
   private long startMillis;
   private @Nullable Long endMillis;
   private List<StepEffect> knownEffects = List.of();
@@ -135,6 +136,10 @@ final class StepRun {
               setTargets(saved.targets(), saved.peers());
               status = saved.status();
               detail = saved.detail();
+              failureKind =
+                  isPending() && saved.failure() == null
+                      ? StepObservation.Failure.CONTROLLER_REPLACED
+                      : saved.failure();
               startMillis = saved.startMillis();
               endMillis = saved.endMillis();
               if (wasInjected() && hasLastingEffect()) {
@@ -163,8 +168,9 @@ final class StepRun {
     if (failure == null) {
       recordResult(StepObservation.Status.APPLIED, operations.getRemark());
     } else {
+      failureKind = operations.classifyFailure(failure);
       recordResult(
-          operations.hasAgentFailed()
+          operations.hasAgentFailed() || failureKind == StepObservation.Failure.AGENT_STALLED
               ? StepObservation.Status.FAILED
               : StepObservation.Status.UNCONFIRMED,
           Failures.describeFailure(failure));
@@ -180,6 +186,7 @@ final class StepRun {
   private void recordResult(StepObservation.Status result, String resultDetail) {
     status = triggerFired ? result : StepObservation.Status.UNCONFIRMED;
     detail = triggerFired ? resultDetail : "its trigger did not fire within failover.deadline";
+    failureKind = triggerFired ? failureKind : StepObservation.Failure.TRIGGER_MISSED;
     Duration duration = step.duration();
     if (!isEffectActive()) {
       endMillis = context.clock().getMillis();
@@ -261,6 +268,7 @@ final class StepRun {
         Objects.requireNonNull(status),
         detail,
         effects,
-        step.describeAction());
+        step.describeAction(),
+        failureKind);
   }
 }

@@ -52,6 +52,7 @@ public final class WorkerGroup {
   private final LoadClock clock;
   private final Map<String, WorkerApi> workers = new LinkedHashMap<>();
   private final LoadHistory history;
+  private final WorkerSilence silence;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private LoadObservation baseline = LoadObservation.ZERO;
   private Consumer<LoadObservation> sampleListener = sample -> {};
@@ -68,6 +69,7 @@ public final class WorkerGroup {
         plan.settings().harnessFaults().isEmpty() ? MARKER_TIMEOUT : HARNESS_FAULT_MARKER_TIMEOUT;
     this.history = new LoadHistory(plan.settings().fault().count());
     this.timers = timers;
+    this.silence = new WorkerSilence(timers);
     this.clock = clock;
     plan.getProcesses(Role.WORKER)
         .forEach(worker -> workers.put(worker.name(), connector.apply(worker.name())));
@@ -261,13 +263,23 @@ public final class WorkerGroup {
    * late may have taken its marker after the injection, so it gets no second marker and records
    * none.
    *
+   * @param timed whether an earlier step has injected the fault, so that a silent worker must not
+   *     delay this one
    * @param injection takes the counters at the first marker, and returns whether it was confirmed;
    *     without that, no marker is known to follow it
    */
   public CompletableFuture<Void> injectBetweenMarkers(
-      String step, Function<LoadObservation, CompletableFuture<Boolean>> injection) {
+      String step, boolean timed, Function<LoadObservation, CompletableFuture<Boolean>> injection) {
     long millis = clock.getMillis();
-    return requestStatuses(markerTimeout, worker -> worker.markBefore(step))
+    return timers
+        .collectReplies(
+            workers.keySet(),
+            markerTimeout,
+            worker -> {
+              CompletableFuture<WorkerStatus> reply =
+                  requestStatus(worker, api -> api.markBefore(step));
+              return timed ? silence.limitWait(worker, reply) : reply;
+            })
         .thenCompose(
             replies ->
                 injection
@@ -279,7 +291,11 @@ public final class WorkerGroup {
   private CompletableFuture<Void> markAfter(String step, Set<String> workerNames) {
     return timers
         .collectConfirmations(
-            workerNames, markerTimeout, worker -> getWorker(worker).markAfter(step))
+            workerNames,
+            markerTimeout,
+            worker ->
+                silence.limitWait(
+                    worker, silence.trackReply(worker, getWorker(worker).markAfter(step))))
         .thenRun(() -> {});
   }
 
@@ -353,16 +369,18 @@ public final class WorkerGroup {
   private CompletableFuture<Map<String, WorkerStatus>> requestStatuses(
       Duration timeout, Function<WorkerApi, CompletableFuture<WorkerStatus>> request) {
     return timers.collectReplies(
-        workers.keySet(),
-        timeout,
-        worker ->
-            request
-                .apply(getWorker(worker))
-                .thenApply(
-                    status -> {
-                      history.recordStatus(worker, status);
-                      return status;
-                    }));
+        workers.keySet(), timeout, worker -> requestStatus(worker, request));
+  }
+
+  private CompletableFuture<WorkerStatus> requestStatus(
+      String worker, Function<WorkerApi, CompletableFuture<WorkerStatus>> request) {
+    return silence
+        .trackReply(worker, request.apply(getWorker(worker)))
+        .thenApply(
+            status -> {
+              history.recordStatus(worker, status);
+              return status;
+            });
   }
 
   private CompletableFuture<?> startWorkers(Collection<String> names, LongSupplier elapsedMillis) {

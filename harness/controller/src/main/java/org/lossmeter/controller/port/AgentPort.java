@@ -37,7 +37,8 @@ public interface AgentPort {
 
   CompletableFuture<List<RoundFindings>> listRoundFindings();
 
-  CompletableFuture<Void> restoreNode(int round, String node, String primary, String cursor, Duration expiry);
+  CompletableFuture<Void> restoreNode(
+      int round, String node, String primary, String cursor, Duration expiry);
 
   CompletableFuture<List<RestoreObservation>> listRestoreObservations();
 

@@ -1,6 +1,5 @@
 package org.lossmeter.controller.round;
 
-import org.lossmeter.controller.agents.AgentGroup;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Failures;
 import org.lossmeter.control.RestoreLimits;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.fault.StepInjector;
@@ -208,7 +208,8 @@ final class ClusterRestore {
   /** A restore that fails may have found or repaired something first. */
   private CompletableFuture<Void> restoreNode(String node) {
     AgentPort agent = context.agents().getHost(node);
-    CompletableFuture<Void> restore = agent.restoreNode(roundNumber, node, read.node(), cursor, AgentGroup.REPLY_TIMEOUT);
+    CompletableFuture<Void> restore =
+        agent.restoreNode(roundNumber, node, read.node(), cursor, AgentGroup.REPLY_TIMEOUT);
     return restore
         .exceptionally(failure -> null)
         .thenCompose(unused -> saveObservations(agent))

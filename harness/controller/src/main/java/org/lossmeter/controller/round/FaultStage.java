@@ -414,6 +414,7 @@ final class FaultStage {
         .workers()
         .injectBetweenMarkers(
             Marker.qualifyStep(round.number(), step.name()),
+            /* timed= */ counters.end() != null,
             marked -> {
               if (step.describeAction().injectsFault()) {
                 recordInjection(step, marked);

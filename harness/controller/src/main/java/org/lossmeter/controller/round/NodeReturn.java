@@ -87,7 +87,9 @@ record NodeReturn(TrialContext context, RoundPlan plan) {
         RoundDraw.ofSteps(context.plan().settings(), List.of(restart)),
         plan.primary(),
         (step, injection) ->
-            context.workers().injectBetweenMarkers(marker, unused -> injection.get()));
+            context
+                .workers()
+                .injectBetweenMarkers(marker, /* timed= */ false, unused -> injection.get()));
   }
 
   private CompletableFuture<RoundObservation> runStep(FaultRun run, RoundObservation round) {

@@ -1,12 +1,12 @@
 package org.lossmeter.controller.shell;
 
-import org.lossmeter.control.AgentClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
@@ -59,7 +59,8 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry) {
+  public CompletableFuture<Void> runHook(
+      String hook, Map<String, String> variables, Duration expiry) {
     return client.getApi(expiry).runHook(attemptId, hook, variables);
   }
 

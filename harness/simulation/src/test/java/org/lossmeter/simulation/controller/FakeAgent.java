@@ -1,7 +1,7 @@
 package org.lossmeter.simulation.controller;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -191,7 +191,8 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry) {
+  public CompletableFuture<Void> runHook(
+      String hook, Map<String, String> variables, Duration expiry) {
     return handleRequest(() -> {}).thenCompose(unused -> hookExit);
   }
 

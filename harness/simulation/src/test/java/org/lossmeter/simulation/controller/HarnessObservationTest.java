@@ -49,7 +49,7 @@ class HarnessObservationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"none, 0", "controller, 800", "worker, 800", "agent, 800", "action, 0"})
+  @CsvSource({"none, 0", "controller, 800", "worker, 0", "agent, 800", "action, 0"})
   void recordsWhatDelaysALaterStep(String cause, long expectedMillis) {
     FakeTrial trial = createTrial(STALL, "{action: wait, duration: 2s}", FakeTrial.KILL);
     trial.runAt(

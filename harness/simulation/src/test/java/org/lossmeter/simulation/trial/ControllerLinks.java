@@ -1,13 +1,13 @@
 package org.lossmeter.simulation.trial;
 
-import java.util.concurrent.TimeoutException;
-import java.time.Duration;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -96,7 +96,8 @@ final class ControllerLinks {
                     yield callHost(
                         host,
                         target,
-                        arguments != null && arguments[arguments.length - 1] instanceof Duration expiry
+                        arguments != null
+                                && arguments[arguments.length - 1] instanceof Duration expiry
                             ? expireAfter(expiry, operation)
                             : operation);
                   }

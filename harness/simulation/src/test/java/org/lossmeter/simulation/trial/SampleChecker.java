@@ -54,7 +54,8 @@ final class SampleChecker {
     if (failures.hasOnlyLostLedgerMinority()) {
       checkLedgerMinority();
     } else if (scenario.isSafeExceptForMachines()
-        && failures.getMachineFailures().stream().noneMatch(MachineFailure::isPause)) {
+        && failures.getMachineFailures().stream()
+            .noneMatch(failure -> failure.kind() == MachineFailure.Kind.STOPPED_PROCESS)) {
       TrialInvariant.LOST_MACHINE_COSTS_ONLY_A_RERUN.check(
           countRoundsAgainstProfile() == evidence.rounds().uncovered(), evidence.rounds());
     }

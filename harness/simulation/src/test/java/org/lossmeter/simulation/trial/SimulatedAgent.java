@@ -147,7 +147,8 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration expiry) {
+  public CompletableFuture<Void> runHook(
+      String hook, Map<String, String> variables, Duration expiry) {
     return CompletableFuture.failedFuture(new IOException("hook " + hook + " is not configured"));
   }
 

@@ -115,7 +115,8 @@ final class SimulatedClusterPort implements ClusterPort {
   @Override
   public CompletableFuture<Void> requestSwitchover(Duration expiry) {
     truth.recordDisruption();
-    return links.callHost(SimulatedManager.NAME, links.expireAfter(expiry, cluster.getManager()::requestSwitchover));
+    return links.callHost(
+        SimulatedManager.NAME, links.expireAfter(expiry, cluster.getManager()::requestSwitchover));
   }
 
   @Override

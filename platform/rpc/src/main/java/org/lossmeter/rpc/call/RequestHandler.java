@@ -1,6 +1,5 @@
 package org.lossmeter.rpc.call;
 
-import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -9,6 +8,7 @@ import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.Json;
@@ -29,8 +29,12 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     this(methods, implementation, RpcProtocol.MAX_RESPONSE_FRAMES, System::nanoTime);
   }
 
-  RequestHandler(Map<String, Method> methods, Object implementation, int maxResponseFrames, LongSupplier clock) {
- this.clock = clock;
+  RequestHandler(
+      Map<String, Method> methods,
+      Object implementation,
+      int maxResponseFrames,
+      LongSupplier clock) {
+    this.clock = clock;
     this.maxResponseFrames = maxResponseFrames;
     this.methods = methods;
     this.implementation = implementation;
@@ -60,12 +64,18 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     Long expiryNanos = request.expiryNanos();
     if (expiryNanos != null && clock.getAsLong() - expiryNanos > 0) {
       LOGGER.warn("Dropping an expired call of {}", request.method());
-      return CompletableFuture.completedFuture(new RpcProtocol.Response(request.id(), null, null, true, clock.getAsLong()));
+      return CompletableFuture.completedFuture(
+          new RpcProtocol.Response(request.id(), null, null, true, clock.getAsLong()));
     }
     return invokeMethod(request)
         .thenApply(
             result ->
-                new RpcProtocol.Response(request.id(), Json.getMapper().valueToTree(result), null, false, clock.getAsLong()));
+                new RpcProtocol.Response(
+                    request.id(),
+                    Json.getMapper().valueToTree(result),
+                    null,
+                    false,
+                    clock.getAsLong()));
   }
 
   private CompletableFuture<?> invokeMethod(RpcProtocol.Request request) {
@@ -95,7 +105,8 @@ public final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private List<ByteBuf> encodeFailure(RpcProtocol.Request request, Throwable failure) {
     LOGGER.debug("Call of {} failed", request.method(), failure);
     return RpcProtocol.encodeResponse(
-        new RpcProtocol.Response(request.id(), null, Failures.describeFailure(failure), false, clock.getAsLong()),
+        new RpcProtocol.Response(
+            request.id(), null, Failures.describeFailure(failure), false, clock.getAsLong()),
         maxResponseFrames);
   }
 

@@ -1,9 +1,5 @@
 package org.lossmeter.rpc.call;
 
-import org.lossmeter.common.Json;
-import java.util.concurrent.TimeoutException;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -16,13 +12,17 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Failures;
+import org.lossmeter.common.Json;
 import org.lossmeter.rpc.HandshakeException;
 import org.lossmeter.rpc.RpcException;
 
@@ -139,7 +139,10 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
       sendRequest(
           activeChannel,
           new RpcProtocol.Request(
-              CLOCK_REQUEST_ID, RpcProtocol.CLOCK_METHOD, Json.getMapper().createArrayNode(), null));
+              CLOCK_REQUEST_ID,
+              RpcProtocol.CLOCK_METHOD,
+              Json.getMapper().createArrayNode(),
+              null));
     }
   }
 
@@ -177,7 +180,8 @@ public final class RpcConnection extends SimpleChannelInboundHandler<ByteBuf> {
     if (response.expired()) {
       call.result()
           .completeExceptionally(
-              new TimeoutException(call.method().getName() + " expired before " + peer + " read it"));
+              new TimeoutException(
+                  call.method().getName() + " expired before " + peer + " read it"));
     } else if (response.error() != null) {
       call.result().completeExceptionally(new RpcException(response.error()));
     } else {

@@ -31,8 +31,11 @@ public final class RpcProtocol {
 
   /** {@code clockNanos} is the server's monotonic time. */
   record Response(
-      long id, @Nullable JsonNode result, @Nullable String error, boolean expired, long clockNanos) {
-}
+      long id,
+      @Nullable JsonNode result,
+      @Nullable String error,
+      boolean expired,
+      long clockNanos) {}
 
   private RpcProtocol() {}
 

@@ -27,7 +27,8 @@ public class ResponseLimitTest {
   private static final int MAX_RESPONSE_BYTES = MAX_FRAME_COUNT * RpcProtocol.MAX_FRAME_BYTES - 1;
 
   /** The text has two parts, because Jackson reads no string of over 20 million characters. */
-  private static final int ENVELOPE_BYTES = "{\"id\":0,\"result\":[\"\",\"\"],\"expired\":false,\"clock_nanos\":0}".length();
+  private static final int ENVELOPE_BYTES =
+      "{\"id\":0,\"result\":[\"\",\"\"],\"expired\":false,\"clock_nanos\":0}".length();
 
   private static final Map<String, Method> METHODS = RpcProtocol.indexMethods(TextApi.class);
 
@@ -51,7 +52,9 @@ public class ResponseLimitTest {
     connectChannels(MAX_FRAME_COUNT);
 
     assertThat(Json.toBytes(requestResponse(MAX_RESPONSE_BYTES).join()).length)
-        .isEqualTo(MAX_RESPONSE_BYTES - "{\"id\":0,\"result\":}".length());
+        .isEqualTo(
+            MAX_RESPONSE_BYTES
+                - "{\"id\":0,\"result\":,\"expired\":false,\"clock_nanos\":0}".length());
   }
 
   @Test
@@ -90,9 +93,11 @@ public class ResponseLimitTest {
   private CompletableFuture<@Nullable Object> requestResponse(int responseBytes) {
     CompletableFuture<@Nullable Object> result = new CompletableFuture<>();
     connection.startCall(
-new RpcConnection.Call(METHODS.get("createText"),
-        Json.getMapper().valueToTree(List.of(responseBytes - ENVELOPE_BYTES)),
-        null, result));
+        new RpcConnection.Call(
+            METHODS.get("createText"),
+            Json.getMapper().valueToTree(List.of(responseBytes - ENVELOPE_BYTES)),
+            null,
+            result));
     server.writeInbound(client.<Object>readOutbound());
     while (client.isOpen() && !server.outboundMessages().isEmpty()) {
       client.writeInbound(server.<Object>readOutbound());
