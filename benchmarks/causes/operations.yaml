@@ -30,7 +30,7 @@ profiles:
           - {action: wait, duration: 2s}
           - {name: fault, action: signal, signal: kill, target: primary}
   sentinel-lagging:
-    settings: {database.type: redis, failover.manager: sentinel}
+    settings: {database.type: redis, failover.manager: sentinel, replication.mode: semi-sync}
     faults:
       - type: priority-beats-offset
         steps:

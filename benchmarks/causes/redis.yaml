@@ -9,7 +9,7 @@ faults: [one-way-partition, full-partition, &split-brain {type: split-brain, dur
   double-failure, cluster-power-cut]
 profiles:
   redis-sentinel: {settings: {database.type: redis, failover.manager: sentinel, replication.mode: async}}
-  redis: {faults: cluster-power-cut, settings: {database.type: redis}}
-  valkey: {faults: cluster-power-cut, settings: {database.type: valkey}}
+  redis: {faults: cluster-power-cut, settings: {database.type: redis, replication.mode: semi-sync}}
+  valkey: {faults: cluster-power-cut, settings: {database.type: valkey, replication.mode: semi-sync}}
   valkey-sentinel: {faults: [*split-brain], settings: {database.type: valkey, failover.manager: sentinel, replication.mode: async}}
-  redis-sentinel-wait: {faults: [*split-brain], settings: {database.type: redis, failover.manager: sentinel}}
+  redis-sentinel-wait: {faults: [*split-brain], settings: {database.type: redis, failover.manager: sentinel, replication.mode: semi-sync}}

@@ -23,4 +23,4 @@ profiles:
       failover.manager: patroni
   redis-file-snapshots:
     faults: cluster-power-cut
-    settings: {database: {type: redis, configuration: redis-snapshots-only}}
+    settings: {database: {type: redis, configuration: redis-snapshots-only}, replication.mode: semi-sync}

@@ -123,6 +123,8 @@ def run_lossmeter(launcher, file, output_directory):
                 f"database.type={database_type}",
                 "--set",
                 f"failover.manager={manager}",
+                # The hand-started Redis clients send WAIT.
+                *(["--set", "replication.mode=semi-sync"] if database_type == "redis" else []),
                 "--output",
                 output_directory / "trial",
             ],

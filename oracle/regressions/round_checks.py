@@ -207,7 +207,7 @@ def check_failback_to_silent_primary(fixture):
 def check_reconnects_before_the_fault(fixture):
     """A reconnect after an ordinary timeout is no sign of a restarted primary."""
     settings = {"database.type": "redis", "conditions.timeout_share": 0.05, "load.timeout": "500ms", "load.clients": 20}
-    run = fixture.run_lossmeter("trial", create_rounds("kill-9", 4) | settings)
+    run = fixture.run_lossmeter("trial", create_rounds("kill-9", 4) | settings | {"replication.mode": "semi-sync"})
     assert not run.has_reason("unread_primary") and len(run.result["rounds"]) == 4
 
 

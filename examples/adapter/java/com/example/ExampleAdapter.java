@@ -53,6 +53,11 @@ public final class ExampleAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean clientsAwaitReplicas() {
+    return true;
+  }
+
+  @Override
   public void validate(TrialSettings settings) {
     ServerFaults.validateFaults(settings);
     ReplicationSettings replication = settings.replication();

@@ -27,6 +27,11 @@ public final class Adapters {
     public Optional<DatabaseType> findType(String name) {
       return Optional.ofNullable(getAdapters().get(name));
     }
+
+    @Override
+    public List<String> listTypes() {
+      return Adapters.listTypes();
+    }
   }
 
   private Adapters() {}

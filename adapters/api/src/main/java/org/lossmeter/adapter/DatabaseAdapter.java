@@ -7,9 +7,12 @@ import java.util.Set;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.DatabaseType;
 import org.lossmeter.settings.topology.ManagerType;
@@ -73,6 +76,13 @@ public interface DatabaseAdapter extends DatabaseType {
           "replication.wait_count is not supported for database.type " + getType());
     }
     return new ConfigurationInspection(settings.replication(), null, Map.of());
+  }
+
+  /** Returns what the load's clients do to commit a write on {@code server}. */
+  default CommitContract describeCommitContract(TrialSettings settings, ServerObservation server) {
+    LoadSettings load = settings.load();
+    return new CommitContract(
+        null, null, hasTransactions() && load.onTimeout() != TimeoutAction.CLOSE, load.retries());
   }
 
   ResourceEstimate estimateNodeResources(TrialSettings settings);

@@ -22,7 +22,14 @@ enum GeneratedDatabase {
 
   Map<String, Object> getSettings() {
     return switch (this) {
-      case SENTINEL -> Map.of("database.type", "redis", "failover.manager", "sentinel");
+      case SENTINEL ->
+          Map.of(
+              "database.type",
+              "redis",
+              "failover.manager",
+              "sentinel",
+              "replication.mode",
+              "semi-sync");
       // With an fsync for each relay log event or a commit for each write, these servers fall
       // behind on a shared disk.
       case MYSQL, MARIADB ->

@@ -62,7 +62,11 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
   public boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException {
     enableVariable(session, "autocommit");
-    enableVariable(session, "sql_log_bin");
+    if (!isEnabled(session, "sql_log_bin")) {
+      // Enabling it would replicate the load's writes, although an application's reach no replica.
+      throw new PermanentSetupException(
+          "sql_log_bin is OFF in a new session, so no replica receives its writes; check init_connect");
+    }
     if (isInTransaction(session.connection())) {
       throw new PermanentSetupException("a new session is in a transaction; check init_connect");
     }

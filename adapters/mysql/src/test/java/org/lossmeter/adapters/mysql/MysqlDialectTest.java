@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -9,7 +10,6 @@ import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -48,15 +48,9 @@ class MysqlDialectTest {
         LoadSession load = new LoadSession(context)) {
       SqlSession primary = new SqlSession(primaryConnection);
       SqlSession replica = new SqlSession(replicaConnection);
-      List<String> unsafeDefaults = new ArrayList<>(UNSAFE_DEFAULTS);
-      // On MariaDB, the admin account cannot grant the privilege that this default needs.
-      if (type.equals("mysql")) {
-        primary.executeStatement("GRANT SESSION_VARIABLES_ADMIN ON *.* TO " + NodeSchema.LOAD_USER);
-        unsafeDefaults.add("SET GLOBAL init_connect = 'SET sql_log_bin = 0'");
-      }
 
       int rowCount = 0;
-      for (String unsafeDefault : unsafeDefaults) {
+      for (String unsafeDefault : UNSAFE_DEFAULTS) {
         primary.executeStatement(unsafeDefault);
         assertThat(awaitReply(load.sendWrite(NODE_1, "row")))
             .as(unsafeDefault)
@@ -79,6 +73,15 @@ class MysqlDialectTest {
               "1"::equals);
       assertThat(load.cancelWrite()).isTrue();
       assertThat(awaitReply(blocked)).isEqualTo("closed");
+
+      // On MariaDB, the admin account cannot grant the privilege that this default needs.
+      if (type.equals("mysql")) {
+        primary.executeStatement("UNLOCK TABLES");
+        primary.executeStatement("GRANT SESSION_VARIABLES_ADMIN ON *.* TO " + NodeSchema.LOAD_USER);
+        primary.executeStatement("SET GLOBAL init_connect = 'SET sql_log_bin = 0'");
+        assertThatThrownBy(() -> load.sendWrite(NODE_1, "unlogged"))
+            .hasMessageContaining("sql_log_bin is OFF in a new session");
+      }
     }
   }
 }

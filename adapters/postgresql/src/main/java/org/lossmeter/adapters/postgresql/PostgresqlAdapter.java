@@ -25,6 +25,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
@@ -167,6 +168,14 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
     } finally {
       context.dialer().close();
     }
+  }
+
+  @Override
+  public CommitContract describeCommitContract(TrialSettings settings, ServerObservation server) {
+    String name = ServerParameters.SYNCHRONOUS_COMMIT;
+    return DatabaseAdapter.super
+        .describeCommitContract(settings, server)
+        .withCommitLevel(name + " = " + server.settings().get(name));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.commons.io.function.Uncheck;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
@@ -24,6 +25,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.Action;
@@ -94,6 +96,7 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
     findServer(localConfiguration);
+    Uncheck.run(() -> AppendOnlyFile.requireForTailDamage(settings, localConfiguration));
     ServerFaults.checkMachine(settings);
   }
 
@@ -104,6 +107,19 @@ public class RedisAdapter implements DatabaseAdapter {
     return settings.database().cluster() == null
         ? inspector.inspectStartedServers(findServer(localConfiguration))
         : inspector.inspectAttachedCluster();
+  }
+
+  @Override
+  public boolean clientsAwaitReplicas() {
+    return true;
+  }
+
+  @Override
+  public CommitContract describeCommitContract(TrialSettings settings, ServerObservation server) {
+    List<String> command = RedisConnector.createConfirmation(settings);
+    return DatabaseAdapter.super
+        .describeCommitContract(settings, server)
+        .withConfirmation(command.isEmpty() ? null : String.join(" ", command));
   }
 
   /** Every value is in memory, and up to twice while the append-only file is rewritten. */

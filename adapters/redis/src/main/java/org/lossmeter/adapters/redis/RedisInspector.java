@@ -24,6 +24,7 @@ import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -71,7 +72,10 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
         "replicaof",
         linesByNode.values().stream().map(lines -> lines.getUserValue("replicaof")).toList());
     return new ConfigurationInspection(
-        resolveReplication(unsyncedOrigin), unsyncedOrigin, nodes, sentinel.detectionTimeout());
+        resolveReplication(unsyncedOrigin),
+        describeOrigins(unsyncedOrigin),
+        nodes,
+        sentinel.detectionTimeout());
   }
 
   /**
@@ -118,7 +122,7 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
         }
       }
       return new ConfigurationInspection(
-          resolveReplication(unsyncedOrigin), unsyncedOrigin, Map.of());
+          resolveReplication(unsyncedOrigin), describeOrigins(unsyncedOrigin), Map.of());
     }
   }
 
@@ -131,6 +135,15 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
             settings.replication().countAwaitedReplicas(nodeCount),
             null,
             unsyncedOrigin == null ? AckPoint.FSYNC : AckPoint.RECEIVE);
+  }
+
+  /** Returns what decides an async mode, followed by what lets an ack precede the fsync. */
+  private @Nullable String describeOrigins(@Nullable String unsyncedOrigin) {
+    if (settings.replication().mode() != ReplicationMode.ASYNC) {
+      return unsyncedOrigin;
+    }
+    return "the clients send no WAIT"
+        + (unsyncedOrigin == null ? "" : ". For ack_point, " + unsyncedOrigin);
   }
 
   /** Omits lossmeter's tuning, so that the server reports the vendor's values for it. */

@@ -29,7 +29,6 @@ final class RedisSetup implements ServerSetup {
   /** Nothing listens on port 0, so a replica of it neither receives nor accepts writes. */
   static final Endpoint NO_UPSTREAM = new Endpoint("127.0.0.1", 0);
 
-  private static final String LOG_DIRECTORY = "appendonlydir";
   private static final String FILE_NAME = "server.conf";
 
   static String formatProgramName(String type) {
@@ -120,17 +119,23 @@ final class RedisSetup implements ServerSetup {
    */
   @Override
   public void eraseData(ProcessConfiguration node, ServerDirectory directory) throws IOException {
-    directory.deleteRecursively(LOG_DIRECTORY);
-    directory.deleteRecursively(
-        node.plan().getProcess(node.name()).role() == Role.DATABASE ? "dump.rdb" : FILE_NAME);
+    boolean server = node.plan().getProcess(node.name()).role() == Role.DATABASE;
+    // The names of the data files depend on the version, so only the retained file is named.
+    for (Path file : directory.listFiles("", ".*")) {
+      if (!server || !file.endsWith(FILE_NAME)) {
+        directory.deleteRecursively(file.toFile().getName());
+      }
+    }
   }
 
-  /** The last line of the manifest is {@code file NAME seq N type i}. */
   @Override
   public Path findLogFile(ServerDirectory directory) throws IOException {
-    Path manifest = directory.resolveLocalPath(LOG_DIRECTORY + "/appendonly.aof.manifest");
-    List<String> lines = Files.readAllLines(manifest);
-    return manifest.resolveSibling(lines.get(lines.size() - 1).split(" ", -1)[1]);
+    return AppendOnlyFile.findNewestFile(directory);
+  }
+
+  @Override
+  public long findLogStart(Path logFile) throws IOException {
+    return AppendOnlyFile.findFirstCommand(logFile);
   }
 
   private static String formatUpstream(Endpoint upstream) {

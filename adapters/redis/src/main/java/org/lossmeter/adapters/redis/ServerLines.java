@@ -59,6 +59,14 @@ record ServerLines(List<RedisLine> defaults, List<RedisLine> userLines, boolean 
     return Stream.concat(defaults.stream(), RedisLine.selectApplied(userLines).stream()).toList();
   }
 
+  boolean enablesAppendOnly() {
+    return listAppliedLines().stream()
+        .filter(line -> line.getName().equals(RedisConfiguration.APPEND_ONLY))
+        .reduce((first, second) -> second)
+        .filter(line -> line.getValue().equalsIgnoreCase("yes"))
+        .isPresent();
+  }
+
   /** Returns the user's last value, which is empty if there is none. */
   String getUserValue(String namePattern) {
     return findLastUserLine(namePattern).map(RedisLine::getValue).orElse("");

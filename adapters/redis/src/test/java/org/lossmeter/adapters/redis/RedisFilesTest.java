@@ -102,6 +102,29 @@ class RedisFilesTest {
   }
 
   @Test
+  void shouldAttributeAsyncModeToTheClients() throws IOException {
+    LocalConfiguration machine = writeConfiguration("appendonly no");
+    TrialSettings settings =
+        ServerCluster.resolveSettings(machine, "redis", WITH_FILES, "replication.mode=async");
+
+    assertThat(Adapters.inspectConfiguration(settings, machine).origin())
+        .isEqualTo("the clients send no WAIT. For ack_point, redis.conf, line 1: appendonly is no");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"appendonly yes\nappendonly no", "hz 5"})
+  void shouldRefuseToDamageAnAbsentLog(String content) throws IOException {
+    LocalConfiguration machine = writeConfiguration(content);
+    ServerCluster.resolveSettings(machine, "redis", WITH_FILES);
+    TrialSettings settings =
+        SettingsLoader.load(
+            null, List.of("database.type=redis", WITH_FILES, "fault.type=damaged-log-tail"), 2);
+
+    assertThatThrownBy(() -> Adapters.checkMachine(settings, machine))
+        .hasMessageContainingAll("damaged-log-tail", "database-1 has appendonly no");
+  }
+
+  @Test
   void shouldRecordTheLinesThatRanWithoutSecrets() throws IOException {
     writeFile("included.conf", "SLAVEOF host 1\nhz 30");
     Map<String, ConfigurationObservation> nodes =

@@ -98,7 +98,9 @@ public final class ServerCluster implements AfterEachCallback {
       LocalConfiguration localConfiguration, String type, String... overrides) {
     return SettingsLoader.load(
         null,
-        Stream.concat(Stream.of("database.type=" + type, "load.clients=4"), Stream.of(overrides))
+        Stream.concat(
+                Stream.concat(streamBaseOverrides(type), Stream.of("load.clients=4")),
+                Stream.of(overrides))
             .toList(),
         2,
         stated -> {
@@ -110,6 +112,13 @@ public final class ServerCluster implements AfterEachCallback {
             throw new UncheckedIOException(e);
           }
         });
+  }
+
+  /** A test's clients await a replica, unless it overrides {@code replication.mode}. */
+  private static Stream<String> streamBaseOverrides(String type) {
+    return Adapters.find(type).clientsAwaitReplicas()
+        ? Stream.of("database.type=" + type, "replication.mode=semi-sync")
+        : Stream.of("database.type=" + type);
   }
 
   /** Like {@link #startCluster}, with the local configuration in {@code file}. */
@@ -179,10 +188,9 @@ public final class ServerCluster implements AfterEachCallback {
         SettingsLoader.load(
             null,
             Stream.concat(
-                    Stream.of(
-                        "database.type=" + adapter.getType(),
-                        "database.cluster=test",
-                        "fault.type=none"),
+                    Stream.concat(
+                        streamBaseOverrides(adapter.getType()),
+                        Stream.of("database.cluster=test", "fault.type=none")),
                     Stream.of(overrides))
                 .toList(),
             2);

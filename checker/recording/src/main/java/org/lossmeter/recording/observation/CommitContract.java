@@ -1,5 +1,6 @@
 package org.lossmeter.recording.observation;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param cancelsOnTimeout whether a client cancels a commit that exceeds {@code load.timeout}
  * @param retryCount how often a client repeats a write without an ack
  */
+@RecordBuilder
 public record CommitContract(
     @Nullable String confirmation,
     @Nullable String commitLevel,
     boolean cancelsOnTimeout,
-    int retryCount) {}
+    int retryCount)
+    implements CommitContractBuilder.With {}

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Endpoint;
@@ -71,6 +72,9 @@ final class ServerInspection {
     return server
         .withSettings(settings)
         .withReplication(describeReplication(inspection))
+        .withCommitContract(
+            Adapters.find(plan.settings().database().type())
+                .describeCommitContract(plan.settings(), server))
         .withConfiguration(configuration);
   }
 

@@ -59,7 +59,7 @@ final class RerunCommand {
     if (fix.overrides().stream().anyMatch(Fix::isServerSetting)) {
       // The servers' settings decide these, and a stated value that disagrees is refused.
       fix.overrides().stream()
-          .filter(override -> override.startsWith("replication."))
+          .filter(override -> override.startsWith("replication.") && !isClientSetting(override))
           .forEach(override -> copy.valuesByKey.remove(parseKey(override)));
     }
     if (settings.database().cluster() != null) {
@@ -67,6 +67,11 @@ final class RerunCommand {
       copy.valuesByKey.keySet().removeIf(Fix::isServerSetting);
     }
     return copy;
+  }
+
+  private boolean isClientSetting(String override) {
+    return parseKey(override).equals("replication.mode")
+        && settings.database().resolveType().clientsAwaitReplicas();
   }
 
   /** Safer settings may not sustain a rate that was measured without them. */

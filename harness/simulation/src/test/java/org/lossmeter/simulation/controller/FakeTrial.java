@@ -100,6 +100,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
             Stream.concat(
                     Stream.of(
                         "seed=1",
+                        "replication.mode=semi-sync",
                         "load.workers=1",
                         "load.rate=1000",
                         "load.duration=12s",

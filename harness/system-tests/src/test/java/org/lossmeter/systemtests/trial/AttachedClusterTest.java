@@ -228,6 +228,7 @@ class AttachedClusterTest {
                 Stream.of(
                     "--local-config=local.yaml",
                     "database.type=redis",
+                    "replication.mode=semi-sync",
                     "database.cluster=staging",
                     "replication.ack_point=receive",
                     "failover.detection_timeout=3s"),

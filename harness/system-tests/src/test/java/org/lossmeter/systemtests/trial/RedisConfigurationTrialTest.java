@@ -30,6 +30,7 @@ class RedisConfigurationTrialTest {
             directory,
             "--local-config=local.yaml",
             "database.type=redis",
+            "replication.mode=semi-sync",
             "database.configuration=team",
             "load.rate=200",
             "fault.requires_failover=false",
@@ -54,6 +55,7 @@ class RedisConfigurationTrialTest {
         new RunningTrial(
             directory,
             "database.type=valkey",
+            "replication.mode=semi-sync",
             "conditions.link_latency=200ms",
             "load.rate=100",
             "load.duration=12s",

@@ -26,7 +26,8 @@ import org.lossmeter.settings.reader.FaultReader;
 /** Trials under the failover tools whose processes find their peers themselves. */
 class StackTest {
   private static final String PATRONI = "database.type=postgresql failover.manager=patroni ";
-  private static final String SENTINELS = "database.type=redis failover.manager=sentinel-quorum ";
+  private static final String SENTINELS =
+      "database.type=redis replication.mode=semi-sync failover.manager=sentinel-quorum ";
 
   @Tag("extended")
   @Tag("postgresql")

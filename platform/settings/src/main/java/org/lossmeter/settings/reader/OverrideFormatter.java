@@ -41,6 +41,9 @@ public final class OverrideFormatter {
         .anyMatch(name -> !Objects.equals(values.get(name), defaults.get(name)))) {
       defaults.keySet().removeAll(DEPENDENT_TIMEOUTS);
     }
+    if (settings.database().resolveType().clientsAwaitReplicas()) {
+      defaults.remove("replication.mode");
+    }
     if (settings.load().writesPerCommit() != null) {
       defaults.remove("load.client_skew");
     }

@@ -66,7 +66,12 @@ final class ReplicationReader {
 
   private static ReplicationSettings readValues(
       Section section, String prefix, DatabaseSettings database) {
-    ReplicationMode mode = section.getChoice(prefix + "mode", ReplicationMode.SEMI_SYNC);
+    ReplicationMode mode =
+        section.getChoice(
+            prefix + "mode",
+            database.resolveType().clientsAwaitReplicas()
+                ? ReplicationMode.ASYNC
+                : ReplicationMode.SEMI_SYNC);
     return new ReplicationSettings(
         mode,
         section

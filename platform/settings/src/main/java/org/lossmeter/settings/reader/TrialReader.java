@@ -26,6 +26,7 @@ import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.WorkloadType;
+import org.lossmeter.settings.topology.DatabaseType;
 import org.lossmeter.settings.topology.ManagerType;
 import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
@@ -166,7 +167,7 @@ public final class TrialReader {
     return new DatabaseSettings(
         section
             .findValue("database.type")
-            .map(Value::asLabel)
+            .map(TrialReader::readDatabaseType)
             .orElse(DatabaseSettings.DEFAULT_TYPE),
         section.getInt("database.nodes", 3, DatabaseSettings.MIN_NODES, DatabaseSettings.MAX_NODES),
         section.getTexts("database.settings"),
@@ -178,6 +179,14 @@ public final class TrialReader {
         section.findValue("database.configuration").map(Value::asName).orElse(null),
         /* sizes= */ null,
         /* unreadFiles= */ null);
+  }
+
+  private static String readDatabaseType(Value value) {
+    List<String> types = DatabaseType.listTypes();
+    if (!types.isEmpty() && !types.contains(value.asLabel())) {
+      throw value.createMismatch("one of " + String.join(", ", types));
+    }
+    return value.asLabel();
   }
 
   /** Names every refused entry of {@code database.settings} in one error. */

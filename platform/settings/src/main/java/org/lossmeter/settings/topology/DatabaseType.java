@@ -12,6 +12,16 @@ public interface DatabaseType {
   /** Lets this module reach the adapters, which depend on it. Found by {@link ServiceLoader}. */
   interface Registry {
     Optional<DatabaseType> findType(String name);
+
+    /** Returns every valid {@code database.type}; empty if other names are valid too. */
+    default List<String> listTypes() {
+      return List.of();
+    }
+  }
+
+  /** Returns every valid {@code database.type}; empty in a process without the adapters. */
+  static List<String> listTypes() {
+    return UnregisteredType.REGISTRY.map(Registry::listTypes).orElse(List.of());
   }
 
   /** Returns the type for {@code database.type}, or generic defaults if no adapter has it. */
@@ -54,6 +64,15 @@ public interface DatabaseType {
 
   /** Returns true if the failover tool never lets a deposed primary restart writable. */
   default boolean restartsAsReplica(TrialSettings settings) {
+    return false;
+  }
+
+  /**
+   * Returns true if a client's own command, such as {@code WAIT}, makes a write await the replicas.
+   * No server setting reveals whether an application sends it, so {@code replication.mode} then
+   * defaults to {@code async}.
+   */
+  default boolean clientsAwaitReplicas() {
     return false;
   }
 
