@@ -22,6 +22,9 @@ import org.lossmeter.recording.observation.LinearLog;
  *     is linear
  * @param replicaSilenceMillis on a primary, a time within which it has heard from every replica;
  *     null if it is unknown
+ * @param originTerm on a primary whose connections cannot report {@code term}, the text that they
+ *     report as {@link WriteConnection#getOriginTerm}. It is not a number, and changes when the
+ *     process is promoted again. Otherwise it is empty
  */
 public record NodeStatus(
     String node,
@@ -36,7 +39,8 @@ public record NodeStatus(
     boolean diskUnverified,
     boolean diskIncomplete,
     @Nullable LinearLog linearLog,
-    @Nullable Long replicaSilenceMillis) {
+    @Nullable Long replicaSilenceMillis,
+    String originTerm) {
   public NodeStatus(
       String node,
       String processIdentity,
@@ -63,7 +67,39 @@ public record NodeStatus(
         diskUnverified,
         diskIncomplete,
         linearLog,
-        null);
+        null,
+        "");
+  }
+
+  public NodeStatus(
+      String node,
+      String processIdentity,
+      boolean primary,
+      long term,
+      @Nullable String upstream,
+      List<String> replicaSet,
+      Position received,
+      Position synced,
+      Position applied,
+      boolean diskUnverified,
+      boolean diskIncomplete,
+      @Nullable LinearLog linearLog,
+      @Nullable Long replicaSilenceMillis) {
+    this(
+        node,
+        processIdentity,
+        primary,
+        term,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        diskUnverified,
+        diskIncomplete,
+        linearLog,
+        replicaSilenceMillis,
+        "");
   }
 
   /** Creates the status of a node whose disk the failover manager does not check. */
@@ -106,7 +142,26 @@ public record NodeStatus(
         diskUnverified,
         diskIncomplete,
         log,
-        replicaSilenceMillis);
+        replicaSilenceMillis,
+        originTerm);
+  }
+
+  public NodeStatus withOriginTerm(String newOriginTerm) {
+    return new NodeStatus(
+        node,
+        processIdentity,
+        primary,
+        term,
+        upstream,
+        replicaSet,
+        received,
+        synced,
+        applied,
+        diskUnverified,
+        diskIncomplete,
+        linearLog,
+        replicaSilenceMillis,
+        newOriginTerm);
   }
 
   /** Returns a status without a term or positions, for an {@link ClusterObserver}. */

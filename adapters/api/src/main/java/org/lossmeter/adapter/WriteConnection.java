@@ -60,6 +60,14 @@ public interface WriteConnection {
   }
 
   /**
+   * Returns the server's term when it accepted this connection: its {@link NodeStatus#originTerm}
+   * if it has one, and otherwise {@link NodeStatus#term} in decimal digits. Empty if it is unknown.
+   */
+  default String getOriginTerm() {
+    return "";
+  }
+
+  /**
    * Asks the node to cancel the running write, as a driver's query timeout does. Does not block.
    * The connection sends nothing more, reports the reply if one comes, and then closes.
    *

@@ -1,6 +1,7 @@
 package org.lossmeter.adapter;
 
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 
 /** Receives the replies of one connection, on its event loop. */
 public interface WriteListener {
@@ -12,6 +13,11 @@ public interface WriteListener {
 
   /** Called if a pooler has moved the connection: {@code node} sent the replies that follow. */
   default void onNodeChange(String node) {}
+
+  /** Like {@link #onNodeChange}, for a connection that also knows the process and its term. */
+  default void onOriginChange(AckOrigin origin) {
+    onNodeChange(origin.node());
+  }
 
   /** Called before the acks of each commit, by a database with transactions. */
   default void onCommit() {}

@@ -11,6 +11,7 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AckPoint;
@@ -263,6 +264,17 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public String queryProcessIdentity(SqlSession session) throws SQLException {
     return queryServerIdentity(session);
+  }
+
+  /** Under other managers, a process is primary at most once, because a demotion restarts it. */
+  @Override
+  public String queryOriginTerm(SqlSession session, TrialSettings settings)
+      throws SQLException, IOException {
+    if (!settings.failover().hasBuiltinManager()) {
+      return "";
+    }
+    String role = session.queryText("SELECT current_setting(?)", ServerParameters.TERM_RECORD);
+    return Long.toString(TermRecord.parseJson(role).term());
   }
 
   @Override

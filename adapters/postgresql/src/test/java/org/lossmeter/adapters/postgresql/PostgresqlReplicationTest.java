@@ -30,6 +30,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.adapters.testkit.UnconfirmedCommitCheck;
@@ -64,6 +65,13 @@ class PostgresqlReplicationTest {
     assertThat(admin.describeServer(NODE_2)).isEqualTo(asStandby);
 
     assertThat(cluster.readValues(NODE_2)).containsExactly("unapplied");
+  }
+
+  @Test
+  void reelectionEndsTheSessionsOfTheEarlierOrigin() throws Exception {
+    ClusterAdmin admin = startCluster("replication.mode=async");
+
+    assertThat(OriginCheck.checkReelection(cluster.getContext(), admin)).isFalse();
   }
 
   @Test

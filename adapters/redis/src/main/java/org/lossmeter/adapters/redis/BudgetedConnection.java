@@ -48,6 +48,11 @@ record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
   }
 
   @Override
+  public String getOriginTerm() {
+    return connection.getOriginTerm();
+  }
+
+  @Override
   public void close() {
     connection.close();
   }

@@ -15,6 +15,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.ClusterBootstrap;
 import org.lossmeter.adapters.ReplicaCatchUp;
+import org.lossmeter.adapters.resp.RespTerms;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.recording.ProbeCodec;
@@ -152,15 +153,16 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
         !info.isPrimary()
             && Integer.parseInt(info.getText("master_port")) != RedisSetup.NO_UPSTREAM.port();
     return new NodeStatus(
-        node,
-        info.getText("run_id"),
-        info.isPrimary(),
-        role.term(),
-        following ? role.primary() : null,
-        role.replicaSet(),
-        position,
-        position,
-        position);
+            node,
+            info.getText("run_id"),
+            info.isPrimary(),
+            role.term(),
+            following ? role.primary() : null,
+            role.replicaSet(),
+            position,
+            position,
+            position)
+        .withOriginTerm(RespTerms.findOriginTerm(info.fields()));
   }
 
   private static TermRecord parseRole(Map<String, String> parameters) throws IOException {

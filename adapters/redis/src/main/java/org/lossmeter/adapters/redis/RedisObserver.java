@@ -12,6 +12,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.configuration.DirectReplication;
+import org.lossmeter.adapters.resp.RespTerms;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AckPoint;
@@ -115,7 +116,8 @@ class RedisObserver implements ClusterObserver {
         false,
         false,
         null,
-        info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1));
+        info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1),
+        RespTerms.findOriginTerm(info.fields()));
   }
 
   /** A {@code WAIT} for more replicas than exist sends them {@code REPLCONF GETACK}. */

@@ -29,6 +29,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.testkit.LoadSession;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.adapters.testkit.UnconfirmedCommitCheck;
@@ -60,6 +61,15 @@ class RedisReplicationTest {
     assertThat(status.received().term()).isEqualTo(3);
     assertThat(status.processIdentity()).isNotEqualTo(processIdentity);
     assertThatThrownBy(() -> admin.repoint(NODE_1, 2, NODE_2)).hasMessageContaining("conflicts");
+  }
+
+  /** {@code REPLICAOF} closes no idle connection, so the rules must allow for a stale origin. */
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldChangeTheOriginOfNewConnectionsAtAReelection(String type) throws Exception {
+    cluster.startCluster(directory, type, "replication.mode=async");
+
+    assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isTrue();
   }
 
   @ParameterizedTest

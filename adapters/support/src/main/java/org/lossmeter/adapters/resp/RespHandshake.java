@@ -1,7 +1,9 @@
 package org.lossmeter.adapters.resp;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.lossmeter.network.Resp;
 import org.lossmeter.network.SendBuffer;
 
@@ -12,9 +14,7 @@ final class RespHandshake {
   /** The unread bytes of the {@code INFO} reply, or -1 before its length line. */
   private long missingInfoBytes = -1;
 
-  private boolean primary;
-  private String replicationId = "";
-  private String processIdentity = "";
+  private final Map<String, String> infoFields = new HashMap<>();
 
   RespHandshake(RespDialect dialect) {
     missingStatusCount = dialect.setupCommands().size();
@@ -32,14 +32,12 @@ final class RespHandshake {
    */
   boolean acceptLine(String line) throws IOException {
     if (missingInfoBytes >= 0) {
-      primary |= line.equals("role:master");
-      if (line.startsWith("master_replid:")) {
-        replicationId = line.substring(line.indexOf(':') + 1);
-      } else if (line.startsWith("run_id:")) {
-        processIdentity = line.substring(line.indexOf(':') + 1);
+      int colonIndex = line.indexOf(':');
+      if (colonIndex > 0) {
+        infoFields.putIfAbsent(line.substring(0, colonIndex), line.substring(colonIndex + 1));
       }
       missingInfoBytes -= line.length() + 2;
-      if (missingInfoBytes <= 0 && !primary) {
+      if (missingInfoBytes <= 0 && !"master".equals(infoFields.get("role"))) {
         throw new IOException("the node is not primary");
       }
       return missingInfoBytes <= 0;
@@ -55,11 +53,15 @@ final class RespHandshake {
   }
 
   String getProcessIdentity() {
-    return processIdentity;
+    return infoFields.getOrDefault("run_id", "");
+  }
+
+  String getOriginTerm() {
+    return RespTerms.findOriginTerm(infoFields);
   }
 
   /** Returns the primary's replication ID, which no other primary has. */
   String getReplicationId() {
-    return replicationId;
+    return infoFields.getOrDefault("master_replid", "");
   }
 }

@@ -70,6 +70,7 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   private @Nullable RespHandshake handshake;
   private @Nullable String answeringNode;
   private String processIdentity = "";
+  private String originTerm = "";
   private int unflushedWriteCount;
   private long pendingWriteCount;
   private boolean expectsPrimaryCount;
@@ -165,6 +166,11 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   }
 
   @Override
+  public String getOriginTerm() {
+    return originTerm;
+  }
+
+  @Override
   public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
   }
@@ -245,6 +251,7 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
     if (handshake != null) {
       if (handshake.acceptLine(line.toString()) && !ready.isDone()) {
         processIdentity = handshake.getProcessIdentity();
+        originTerm = handshake.getOriginTerm();
         if (resolver == null) {
           finishHandshake(null, null);
         } else {

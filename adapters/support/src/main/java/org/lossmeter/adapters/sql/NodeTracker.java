@@ -7,6 +7,8 @@ import java.sql.Statement;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.history.AckOrigin;
+import org.lossmeter.settings.TrialSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +29,8 @@ final class NodeTracker {
   private final SqlDialect dialect;
   private final @Nullable IdentityResolver resolver;
   private final AckGapCounter ackGaps;
-  private final String firstNode;
-  private final String firstProcess;
+  private final TrialSettings settings;
+  private final AckOrigin firstOrigin;
   private long gapCount;
   private long checkedNanos = System.nanoTime();
   private @Nullable String returnedIdentity;
@@ -39,14 +41,14 @@ final class NodeTracker {
       SqlDialect dialect,
       @Nullable IdentityResolver resolver,
       AckGapCounter ackGaps,
-      String firstNode,
-      String firstProcess) {
+      TrialSettings settings,
+      AckOrigin firstOrigin) {
     this.session = session;
     this.dialect = dialect;
     this.resolver = resolver;
     this.ackGaps = ackGaps;
-    this.firstNode = firstNode;
-    this.firstProcess = firstProcess;
+    this.settings = settings;
+    this.firstOrigin = firstOrigin;
   }
 
   /** Throws if the connection has moved. It asks at most once per check interval. */
@@ -54,8 +56,10 @@ final class NodeTracker {
     returnedIdentity = null;
     if (resolver != null && System.nanoTime() - checkedNanos > CHECK_INTERVAL_NANOS) {
       checkedNanos = System.nanoTime();
-      if (!resolver.resolveIdentity(dialect.queryServerIdentity(session)).equals(firstNode)) {
-        throw new SQLException("database.endpoint no longer leads to " + firstNode);
+      if (!resolver
+          .resolveIdentity(dialect.queryServerIdentity(session))
+          .equals(firstOrigin.node())) {
+        throw new SQLException("database.endpoint no longer leads to " + firstOrigin.node());
       }
     }
   }
@@ -76,11 +80,11 @@ final class NodeTracker {
   }
 
   /**
-   * Returns the node that acknowledged the last commit, if it is not the first one or may have
-   * restarted. A failed lookup must not withhold the ack, and returns {@link
+   * Returns the origin of the last commit's ack, if it is not the first one. A failed lookup must
+   * not withhold the ack, and returns an origin without a process, or with {@link
    * Outcomes#UNKNOWN_NODE}.
    */
-  Optional<String> findNewNode(long commitNanos, boolean duplicateKey) {
+  Optional<AckOrigin> findNewOrigin(long commitNanos, boolean duplicateKey) {
     if (resolver == null) {
       return Optional.empty();
     }
@@ -90,24 +94,33 @@ final class NodeTracker {
         && commitNanos <= CHECK_INTERVAL_NANOS) {
       return Optional.empty();
     }
-    boolean newProcess = true;
     String node = Outcomes.UNKNOWN_NODE;
+    AckOrigin origin;
     try {
       if (returnedIdentity != null) {
-        newProcess = !returnedIdentity.equals(firstProcess);
         node = resolver.resolveIdentity(returnedIdentity);
+        boolean sameProcess = returnedIdentity.equals(firstOrigin.processIdentity());
+        origin = new AckOrigin(node, returnedIdentity, sameProcess ? firstOrigin.term() : "");
       } else {
         if (duplicateKey && dialect.isInTransaction(session.connection())) {
           // A failed transaction runs no query. The chained one keeps a pooler on the same server.
           session.executeStatement("ROLLBACK AND CHAIN");
         }
         node = resolver.resolveIdentity(dialect.queryServerIdentity(session));
-        newProcess = !firstProcess.equals(dialect.queryProcessIdentity(session));
+        origin = queryOrigin(node, session, dialect, settings);
       }
     } catch (SQLException | IOException e) {
-      LOGGER.debug("Cannot identify the node that acknowledged a commit", e);
+      LOGGER.debug("Cannot identify the server that acknowledged a commit", e);
+      origin = new AckOrigin(node, "", "");
     }
-    return newProcess || !node.equals(firstNode) ? Optional.of(node) : Optional.empty();
+    return origin.equals(firstOrigin) ? Optional.empty() : Optional.of(origin);
+  }
+
+  static AckOrigin queryOrigin(
+      String node, SqlSession session, SqlDialect dialect, TrialSettings settings)
+      throws SQLException, IOException {
+    return new AckOrigin(
+        node, dialect.queryProcessIdentity(session), dialect.queryOriginTerm(session, settings));
   }
 
   /** Returns whether the worker's acks had a gap since this connection's previous call. */

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.TrialSettings;
 
@@ -62,6 +63,12 @@ public interface SqlDialect {
    * Called once per load connection.
    */
   default String queryProcessIdentity(SqlSession session) throws SQLException {
+    return "";
+  }
+
+  /** Returns the {@link WriteConnection#getOriginTerm} of a load session. */
+  default String queryOriginTerm(SqlSession session, TrialSettings settings)
+      throws SQLException, IOException {
     return "";
   }
 

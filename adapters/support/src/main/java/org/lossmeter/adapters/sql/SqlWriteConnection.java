@@ -19,6 +19,7 @@ import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.settings.TrialSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,8 +56,7 @@ final class SqlWriteConnection implements WriteConnection {
   private boolean duplicateKey;
 
   private volatile SqlDialect.@Nullable Canceller canceller;
-  private volatile @Nullable String answeringNode;
-  private volatile String processIdentity = "";
+  private volatile AckOrigin firstOrigin = new AckOrigin("", "", "");
   private volatile boolean sequentialReconnect;
 
   SqlWriteConnection(
@@ -94,12 +94,17 @@ final class SqlWriteConnection implements WriteConnection {
 
   @Override
   public String getProcessIdentity() {
-    return processIdentity;
+    return firstOrigin.processIdentity();
+  }
+
+  @Override
+  public String getOriginTerm() {
+    return firstOrigin.term();
   }
 
   @Override
   public Optional<String> findAnsweringNode() {
-    return Optional.ofNullable(answeringNode);
+    return Optional.of(firstOrigin.node());
   }
 
   @Override
@@ -177,17 +182,17 @@ final class SqlWriteConnection implements WriteConnection {
         throw new SQLException(node + " is not a primary");
       }
       String firstNode = locator.locateNode(session);
-      answeringNode = firstNode;
+
       sequentialReconnect = dialect.prepareLoadSession(session, settings);
-      processIdentity = dialect.queryProcessIdentity(session);
+      firstOrigin = NodeTracker.queryOrigin(firstNode, session, dialect, settings);
       NodeTracker tracker =
           new NodeTracker(
               session,
               dialect,
               settings.database().endpoint() == null ? null : resolver,
               ackGaps,
-              firstNode,
-              processIdentity);
+              settings,
+              firstOrigin);
       canceller = dialect.createCanceller(session, connectionSource);
       // The worker enforces load.timeout.
       connection.setNetworkTimeout(Runnable::run, 0);
@@ -249,8 +254,8 @@ final class SqlWriteConnection implements WriteConnection {
       outcome = executeSteps(statement, workload.listSteps(writes), socket, tracker);
       if (outcome == Outcome.ACKNOWLEDGED) {
         tracker
-            .findNewNode(System.nanoTime() - startNanos, duplicateKey)
-            .ifPresent(this::reportNodeChange);
+            .findNewOrigin(System.nanoTime() - startNanos, duplicateKey)
+            .ifPresent(this::reportOriginChange);
       }
     } finally {
       if (outcome != Outcome.ACKNOWLEDGED) {
@@ -315,9 +320,9 @@ final class SqlWriteConnection implements WriteConnection {
   }
 
   /** A new connection repeats the checks of the session on that node. */
-  private void reportNodeChange(String node) {
+  private void reportOriginChange(AckOrigin origin) {
     stopSending();
-    loop.execute(() -> listener.onNodeChange(node));
+    loop.execute(() -> listener.onOriginChange(origin));
   }
 
   private void reportOutcome(Outcome outcome, int rowCount) {

@@ -7,11 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.recording.history.AckOrigin;
+import org.lossmeter.recording.observation.RoleObservation;
 
 /**
  * What every adapter must do, checked with trials on real processes. A failed check throws an
@@ -110,6 +113,7 @@ public record AdapterContract(List<String> launcher, String type, List<String> t
         "duplicate or corrupt rows",
         Files.readAllLines(directory.resolve("trial/recording/anomalies.csv")).size() - 1,
         0);
+    checkOrigins(directory, recording);
     checkPasswordAbsent(directory);
     return counts;
   }
@@ -136,6 +140,19 @@ public record AdapterContract(List<String> launcher, String type, List<String> t
               .formatted(directory, exitCode, expectedExitCode, output));
     }
     return output;
+  }
+
+  /** A connection that names its server's process and term must agree with that node's status. */
+  private static void checkOrigins(Path directory, Recording recording) {
+    List<RoleObservation> roles = Objects.requireNonNull(recording.trial().observations()).roles();
+    for (AckOrigin origin : recording.outcomes().getAcksByOrigin().keySet()) {
+      checkEqual(
+          directory,
+          "a status matches " + origin,
+          origin.processIdentity().isEmpty()
+              || roles.stream().anyMatch(role -> role.isPrimaryOf(origin)),
+          true);
+    }
   }
 
   private static void checkPasswordAbsent(Path directory) throws IOException {

@@ -23,6 +23,11 @@ public record AckOrigin(String node, String processIdentity, String term)
     Objects.requireNonNull(term, "term");
   }
 
+  /** Returns whether {@code term} is a number that a failover manager assigned. */
+  public boolean hasNumericTerm() {
+    return !term.isEmpty() && term.chars().allMatch(Character::isDigit);
+  }
+
   /** The order is lexicographic and makes output deterministic. It is not an order in time. */
   @Override
   public int compareTo(AckOrigin other) {

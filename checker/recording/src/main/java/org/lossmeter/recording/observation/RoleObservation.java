@@ -1,8 +1,11 @@
 package org.lossmeter.recording.observation;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * The state of a database node from {@code millis} until its next observation.
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param linearLog null unless the node is a primary whose adapter vouches for a linear log
  * @param unmeasured whether the gap that starts here may be longer than the times show, because the
  *     controller that ended it got the time from no worker
+ * @param originTerm on a primary, the term that its acks have in their origin, if that is not
+ *     {@code term}; otherwise empty
  */
 public record RoleObservation(
     long millis,
@@ -25,8 +30,18 @@ public record RoleObservation(
     @Nullable String upstream,
     boolean electing,
     @Nullable LinearLog linearLog,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unmeasured) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unmeasured,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String originTerm) {
+
+  /**
+   * The {@code originTerm} of a process that has no record of a promotion. A change to this value
+   * is no promotion, because a server may discard that record.
+   */
+  public static final String INITIAL_ORIGIN_TERM = "initial";
+
   public RoleObservation {
+    Objects.requireNonNull(originTerm, "originTerm");
     Objects.requireNonNull(node, "node");
     Objects.requireNonNull(role, "role");
     Objects.requireNonNull(processIdentity, "processIdentity");
@@ -41,7 +56,7 @@ public record RoleObservation(
       @Nullable String upstream,
       boolean electing,
       @Nullable LinearLog linearLog) {
-    this(millis, node, role, term, processIdentity, upstream, electing, linearLog, false);
+    this(millis, node, role, term, processIdentity, upstream, electing, linearLog, false, "");
   }
 
   /** Creates an observation without a statement about the node's log. */
@@ -63,7 +78,23 @@ public record RoleObservation(
 
   public static RoleObservation ofGap(long millis, String node, boolean unmeasured) {
     return new RoleObservation(
-        millis, node, NodeRole.UNOBSERVED, 0, "", null, false, null, unmeasured);
+        millis, node, NodeRole.UNOBSERVED, 0, "", null, false, null, unmeasured, "");
+  }
+
+  /**
+   * Returns whether this is a reply of the primary that {@code origin} names. The terms must agree
+   * only if both sides report the same kind.
+   */
+  public boolean isPrimaryOf(AckOrigin origin) {
+    if (role != NodeRole.PRIMARY
+        || !node.equals(origin.node())
+        || !processIdentity.equals(origin.processIdentity())) {
+      return false;
+    }
+    if (!originTerm.isEmpty()) {
+      return origin.term().isEmpty() || origin.term().equals(originTerm);
+    }
+    return term == 0 || !origin.hasNumericTerm() || origin.term().equals(Long.toString(term));
   }
 
   /** Returns whether {@code other} differs at most in its time. */
@@ -78,6 +109,7 @@ public record RoleObservation(
             upstream,
             electing,
             linearLog,
-            unmeasured));
+            unmeasured,
+            originTerm));
   }
 }

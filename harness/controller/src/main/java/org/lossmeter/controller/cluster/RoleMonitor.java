@@ -386,7 +386,9 @@ public final class RoleMonitor {
         status.processIdentity(),
         status.upstream(),
         electing,
-        status.primary() ? status.linearLog() : null);
+        status.primary() ? status.linearLog() : null,
+        /* unmeasured= */ false,
+        status.primary() ? status.originTerm() : "");
   }
 
   private static NodeRole getRole(NodeStatus status) {

@@ -15,6 +15,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * Issues the sequence numbers of one worker's clients and writes their reservations, outcomes and
@@ -24,6 +25,9 @@ import org.lossmeter.recording.Outcome;
 public final class ClientJournal {
   /** Returned by {@link #issueSequence} when the client's committed reservation is used up. */
   public static final long NOT_RESERVED = 0;
+
+  /** The origin of an uncovered write. */
+  public static final AckOrigin NO_ORIGIN = new AckOrigin("", "", "");
 
   private final Client[] clients;
   private final EntryWriter writer;
@@ -58,7 +62,7 @@ public final class ClientJournal {
     long resolvedThrough;
     long reservedThrough;
     long committedThrough;
-    String node = "";
+    AckOrigin origin = NO_ORIGIN;
     Outcome runOutcome = Outcome.ACKNOWLEDGED;
     long runLength;
     boolean changed;
@@ -103,14 +107,15 @@ public final class ClientJournal {
     }
   }
 
-  /** Resolves the client's oldest unresolved write. */
-  public void recordOutcome(int clientIndex, Outcome outcome, String node) {
+  /** Resolves the client's oldest unresolved write, which was sent to {@code origin}. */
+  public void recordOutcome(int clientIndex, Outcome outcome, AckOrigin origin) {
     Client client = clients[clientIndex];
-    if (!client.node.equals(node)) {
+    if (!client.origin.equals(origin)) {
       writeRun(client);
-      writer.writeNode(client.id, node);
-      client.node = node;
+      writer.writeOrigin(client.id, origin);
     }
+    // With the connection's own instance, the next comparison is one of identity.
+    client.origin = origin;
     if (client.runOutcome != outcome) {
       writeRun(client);
       client.runOutcome = outcome;
@@ -206,6 +211,10 @@ public final class ClientJournal {
       Reservation reservation = uncommittedReservations.remove();
       reservation.client().committedThrough = reservation.throughSequence();
     }
+  }
+
+  public int countMarkedSteps() {
+    return markedSteps.size();
   }
 
   public long getEntryCount() {

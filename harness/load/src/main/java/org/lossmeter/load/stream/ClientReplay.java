@@ -4,6 +4,7 @@ import java.util.BitSet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.history.AckOrigin;
 
 /** One client's reservations and outcomes, rebuilt from its records in stream order. */
 final class ClientReplay {
@@ -15,7 +16,7 @@ final class ClientReplay {
 
   private Outcome openRunOutcome = Outcome.ACKNOWLEDGED;
   private long openRunFirstSequence = 1;
-  private String node = "";
+  private AckOrigin origin = ClientJournal.NO_ORIGIN;
   private long reservedThrough;
   private long resolvedThrough;
   private long markedThrough;
@@ -31,14 +32,14 @@ final class ClientReplay {
     reservedThrough = Math.addExact(reservedThrough, count);
   }
 
-  void setNode(String newNode) {
+  void setOrigin(AckOrigin newOrigin) {
     closeRun();
-    node = newNode;
+    origin = newOrigin;
   }
 
   void addOutcomes(Outcome outcome, long count) {
-    if (count == 0 || node.isEmpty() != (outcome == Outcome.UNCOVERED)) {
-      throw createFailure("has " + count + " outcomes from node \"" + node + "\"");
+    if (count == 0 || origin.node().isEmpty() != (outcome == Outcome.UNCOVERED)) {
+      throw createFailure("has " + count + " outcomes from node \"" + origin.node() + "\"");
     }
     if (openRunOutcome != outcome) {
       closeRun();
@@ -106,7 +107,12 @@ final class ClientReplay {
 
   void closeRun() {
     if (openRunFirstSequence <= resolvedThrough) {
-      outcomes.add(clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, node);
+      if (openRunOutcome == Outcome.ACKNOWLEDGED) {
+        outcomes.addAcks(clientId, openRunFirstSequence, resolvedThrough, origin);
+      } else {
+        outcomes.add(
+            clientId, openRunFirstSequence, resolvedThrough, openRunOutcome, origin.node());
+      }
       openRunFirstSequence = resolvedThrough + 1;
     }
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.history.AckOrigin;
 
 /** Packs records into ledger entries. A record never spans two entries. Not thread-safe. */
 final class EntryWriter {
@@ -28,9 +29,11 @@ final class EntryWriter {
     writeNumber(number);
   }
 
-  void writeNode(int clientId, String node) {
-    startRecord(RecordType.NODE, clientId);
-    writeText(node);
+  void writeOrigin(int clientId, AckOrigin origin) {
+    startRecord(RecordType.ORIGIN, clientId);
+    writeText(origin.node());
+    writeText(origin.processIdentity());
+    writeText(origin.term());
   }
 
   void writeMarker(Marker marker) {

@@ -18,8 +18,8 @@ enum RecordType {
   RESERVE(3),
   /** Followed by the last sequence number that may have been sent. */
   RELEASE(4),
-  /** Followed by the name of the node that the client's next outcomes come from. */
-  NODE(5),
+  /** Followed by the node, process and term that the client's next outcomes come from. */
+  ORIGIN(5),
   /** Followed by the step's name, {@code before} and {@code after}. */
   MARKER(6),
   /** Followed by a count of writes whose replies the client may have discarded. */

@@ -12,6 +12,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * The clients of one worker process, rebuilt from its own stream and its agent's release stream.
@@ -39,7 +40,9 @@ public final class WorkerReplay {
         case UNCOVERED -> client.addOutcomes(Outcome.UNCOVERED, reader.readNumber());
         case RESERVE -> client.addReservation(reader.readNumber());
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
-        case NODE -> client.setNode(reader.readText());
+        case ORIGIN ->
+            client.setOrigin(
+                new AckOrigin(reader.readText(), reader.readText(), reader.readText()));
         case MARKER -> {
           String step = reader.readText();
           int stepIndex = indexByStep.computeIfAbsent(step, unused -> indexByStep.size());

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.settings.LoadSettings;
 
 /**
@@ -34,8 +35,7 @@ final class ClientConnection implements WriteListener {
   private @Nullable WriteConnection connection;
   private @Nullable RetryQueue retries;
   private int newestClientIndex;
-  private String node;
-  private String processIdentity = "";
+  private AckOrigin origin;
   private boolean cancelling;
   private long cancelDeadlineMicros;
   private boolean draining;
@@ -46,7 +46,7 @@ final class ClientConnection implements WriteListener {
 
   ClientConnection(
       String node, OutcomeRecorder recorder, AckObserver acks, LongSupplier clockMicros) {
-    this.node = node;
+    this.origin = new AckOrigin(node, "", "");
     this.recorder = recorder;
     this.acks = acks;
     this.clockMicros = clockMicros;
@@ -60,8 +60,11 @@ final class ClientConnection implements WriteListener {
     if (newConnection == null) {
       closed = true;
     } else {
-      node = newConnection.findAnsweringNode().orElse(node);
-      processIdentity = newConnection.getProcessIdentity();
+      setOrigin(
+          new AckOrigin(
+              newConnection.findAnsweringNode().orElse(origin.node()),
+              newConnection.getProcessIdentity(),
+              newConnection.getOriginTerm()));
       retries = retryQueue;
       if (retryQueue != null) {
         retryQueue.resendWrites(
@@ -186,9 +189,17 @@ final class ClientConnection implements WriteListener {
 
   @Override
   public void onNodeChange(String newNode) {
-    node = newNode;
-    processIdentity = "";
+    onOriginChange(new AckOrigin(newNode, "", ""));
+  }
+
+  @Override
+  public void onOriginChange(AckOrigin newOrigin) {
+    setOrigin(newOrigin);
     acknowledged = false;
+  }
+
+  private void setOrigin(AckOrigin reported) {
+    origin = recorder.completeOrigin(reported);
   }
 
   @Override
@@ -224,18 +235,19 @@ final class ClientConnection implements WriteListener {
     if (outcome == Outcome.ACKNOWLEDGED) {
       if (!acknowledged) {
         acknowledged = true;
-        acks.recordFirstAck(node, processIdentity, write >> CLIENT_INDEX_BITS, nowMicros);
+        acks.recordFirstAck(
+            origin.node(), origin.processIdentity(), write >> CLIENT_INDEX_BITS, nowMicros);
       }
-      acks.recordAck(node, write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
+      acks.recordAck(origin.node(), write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
     }
     if (retries != null) {
-      retries.finishAttempt(outcome, node, isStalled(), nowMicros);
+      retries.finishAttempt(outcome, origin, isStalled(), nowMicros);
       return;
     }
     if (outcome == Outcome.UNANSWERED && isStalled()) {
       recorder.countStalledWrite();
     }
     recorder.recordOutcome(
-        extractClientIndex(write), outcome, node, write >> CLIENT_INDEX_BITS, nowMicros);
+        extractClientIndex(write), outcome, origin, write >> CLIENT_INDEX_BITS, nowMicros);
   }
 }

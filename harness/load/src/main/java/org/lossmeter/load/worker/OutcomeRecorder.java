@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.load.LatencySummary;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * Passes outcomes to the journal, and keeps the counters and latencies that no count depends on.
@@ -36,12 +37,25 @@ final class OutcomeRecorder {
     this.journal = journal;
   }
 
+  /**
+   * Returns the origin to record for a connection that has just {@code reported} one. Without a
+   * process, its term counts the markers so far, so that the connections from before a step and
+   * from after it have different origins.
+   */
+  AckOrigin completeOrigin(AckOrigin reported) {
+    return reported.processIdentity().isEmpty()
+        ? new AckOrigin(reported.node(), "", "after-marker-" + journal.countMarkedSteps())
+        : reported;
+  }
+
   void recordOutcome(
-      int clientIndex, Outcome outcome, String node, long sentMicros, long nowMicros) {
-    journal.recordOutcome(clientIndex, outcome, outcome == Outcome.UNCOVERED ? "" : node);
+      int clientIndex, Outcome outcome, AckOrigin origin, long sentMicros, long nowMicros) {
+    journal.recordOutcome(
+        clientIndex, outcome, outcome == Outcome.UNCOVERED ? ClientJournal.NO_ORIGIN : origin);
     resolvedCount++;
     countByOutcome.incrementAndGet(outcome);
     if (outcome == Outcome.ACKNOWLEDGED) {
+      String node = origin.node();
       acknowledgedByNode.incrementAndGet(node);
       writeMicros.recordValue(Math.max(0, nowMicros - sentMicros));
       CompletableFuture<Void> nextAck = nextAckByNode.isEmpty() ? null : nextAckByNode.remove(node);

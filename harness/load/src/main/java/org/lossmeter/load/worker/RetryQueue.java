@@ -5,7 +5,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 
 /**
  * Keeps the writes of one connection for {@code load.retries}, across its reconnects, and records
@@ -27,7 +29,7 @@ final class RetryQueue {
     final byte[] value;
     final long firstSentMicros;
     Outcome outcome = Outcome.REJECTED;
-    String node = "";
+    AckOrigin origin = ClientJournal.NO_ORIGIN;
     int failureCount;
     boolean stalled;
     boolean inFlight = true;
@@ -61,13 +63,13 @@ final class RetryQueue {
   }
 
   /** Ends the oldest attempt in flight. */
-  void finishAttempt(Outcome outcome, String node, boolean stalled, long nowMicros) {
+  void finishAttempt(Outcome outcome, AckOrigin origin, boolean stalled, long nowMicros) {
     Write write = inFlightWrites.remove();
     write.inFlight = false;
     write.stalled = stalled;
     if (PRECEDENCE.indexOf(outcome) >= PRECEDENCE.indexOf(write.outcome)) {
       write.outcome = outcome;
-      write.node = node;
+      write.origin = origin;
     }
     if (outcome != Outcome.ACKNOWLEDGED) {
       write.failureCount++;
@@ -119,7 +121,7 @@ final class RetryQueue {
         recorder.countStalledWrite();
       }
       recorder.recordOutcome(
-          write.clientIndex, write.outcome, write.node, write.firstSentMicros, nowMicros);
+          write.clientIndex, write.outcome, write.origin, write.firstSentMicros, nowMicros);
     }
   }
 }

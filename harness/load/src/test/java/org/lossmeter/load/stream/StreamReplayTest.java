@@ -17,6 +17,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.RangeSet;
+import org.lossmeter.recording.history.AckOrigin;
 
 class StreamReplayTest {
   private static final String WORKER = "worker-1.1";
@@ -39,7 +40,9 @@ class StreamReplayTest {
     appendEntry(
         stream,
         createRecord(RecordType.RESERVE, clientId, 10)
-            .andThen(writer -> writer.writeNode(clientId, "database-1"))
+            .andThen(
+                writer ->
+                    writer.writeOrigin(clientId, new AckOrigin("database-1", "process-1", "1")))
             .andThen(createRecord(RecordType.ACKNOWLEDGED, clientId, 4)));
   }
 
@@ -48,7 +51,8 @@ class StreamReplayTest {
     appendEntry(RELEASE, createRecord(RecordType.RELEASE, 1, 9));
     appendFirstEntry(WORKER, 1);
     appendEntry(WORKER, createRecord(RecordType.UNANSWERED, 1, 2));
-    appendEntry(WORKER, writer -> writer.writeNode(1, "database-2"));
+    appendEntry(
+        WORKER, writer -> writer.writeOrigin(1, new AckOrigin("database-2", "process-1", "1")));
     appendEntry(WORKER, createRecord(RecordType.REJECTED, 1, 1));
     assertThat(replay.buildOutcomes().streamRanges())
         .containsExactly(

@@ -13,6 +13,7 @@ import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
+import org.lossmeter.recording.history.AckOrigin;
 
 class RetryQueueTest {
   private static final long TIMEOUT_MICROS = 1_000_000;
@@ -42,10 +43,10 @@ class RetryQueueTest {
   void recordsOneOutcomeForTwoAttempts(
       Outcome first, Outcome second, Outcome expected, String expectedNode) {
     addWrite();
-    queue.finishAttempt(first, "first", false, 0);
+    queue.finishAttempt(first, new AckOrigin("first", "1", ""), false, 0);
     assertThat(recorder.getResolvedCount()).isZero();
     assertThat(resendWrites()).containsExactly(1);
-    queue.finishAttempt(second, "second", false, 0);
+    queue.finishAttempt(second, new AckOrigin("second", "1", ""), false, 0);
 
     assertThat(resendWrites()).isEmpty();
     assertThat(listOutcomes()).containsExactly(new OutcomeRange(1, 1, 1, expected, expectedNode));
@@ -55,10 +56,10 @@ class RetryQueueTest {
   void keepsSendOrderAndResendsNoAcknowledgedWrite() {
     addWrite();
     addWrite();
-    queue.finishAttempt(Outcome.REJECTED, "first", false, 0);
-    queue.finishAttempt(Outcome.ACKNOWLEDGED, "first", false, 0);
+    queue.finishAttempt(Outcome.REJECTED, new AckOrigin("first", "1", ""), false, 0);
+    queue.finishAttempt(Outcome.ACKNOWLEDGED, new AckOrigin("first", "1", ""), false, 0);
     assertThat(resendWrites()).containsExactly(1);
-    queue.finishAttempt(Outcome.UNANSWERED, "second", false, 0);
+    queue.finishAttempt(Outcome.UNANSWERED, new AckOrigin("second", "1", ""), false, 0);
 
     assertThat(listOutcomes())
         .containsExactly(
@@ -69,7 +70,7 @@ class RetryQueueTest {
   @Test
   void retryWithoutAConnectionFailsAfterTheTimeout() {
     addWrite();
-    queue.finishAttempt(Outcome.UNANSWERED, "first", false, 0);
+    queue.finishAttempt(Outcome.UNANSWERED, new AckOrigin("first", "1", ""), false, 0);
     queue.expireRetries(TIMEOUT_MICROS);
     assertThat(recorder.getResolvedCount()).isZero();
     queue.expireRetries(TIMEOUT_MICROS + 1);
@@ -81,11 +82,12 @@ class RetryQueueTest {
   @Test
   void attemptInFlightOutlastsTheTimeoutAndTheEndOfTheLoad() {
     addWrite();
-    queue.finishAttempt(Outcome.UNANSWERED, "first", false, 0);
+    queue.finishAttempt(Outcome.UNANSWERED, new AckOrigin("first", "1", ""), false, 0);
     assertThat(resendWrites()).containsExactly(1);
     queue.expireRetries(2 * TIMEOUT_MICROS);
     queue.stopRetrying(2 * TIMEOUT_MICROS);
-    queue.finishAttempt(Outcome.ACKNOWLEDGED, "second", false, 2 * TIMEOUT_MICROS);
+    queue.finishAttempt(
+        Outcome.ACKNOWLEDGED, new AckOrigin("second", "1", ""), false, 2 * TIMEOUT_MICROS);
 
     assertThat(listOutcomes())
         .containsExactly(new OutcomeRange(1, 1, 1, Outcome.ACKNOWLEDGED, "second"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.history.AckOrigin;
 
 class WorkerTest {
   @TempDir Path directory;
@@ -253,6 +255,31 @@ class WorkerTest {
     simulated.runTicks(100);
     assertThat(simulated.getStatus().acknowledgedByNode())
         .containsOnlyKeys("database-2", "database-3");
+  }
+
+  @Test
+  void recordsTheOriginOfEveryAck() throws IOException {
+    SimulatedWorker simulated = startWorker();
+    simulated.runTicks(100);
+    long firstCount = simulated.getStatus().acknowledged();
+    AckOrigin restarted = new AckOrigin("database-1", "restarted", "2");
+    simulated.database.connections.forEach(
+        connection -> connection.listener.onOriginChange(restarted));
+    simulated.runTicks(100);
+    long totalCount = simulated.getStatus().acknowledged();
+    simulated.databaseReplies = false;
+    simulated.runTicks(100);
+
+    Map<AckOrigin, IdentitySet> acks =
+        simulated
+            .replayStreams(simulated.ledger.committedCount, true)
+            .buildOutcomes()
+            .getAcksByOrigin();
+
+    AckOrigin unidentified = new AckOrigin("database-1", "", "after-marker-0");
+    assertThat(acks).containsOnlyKeys(unidentified, restarted);
+    assertThat(acks.get(unidentified).getCardinality()).isPositive().isEqualTo(firstCount);
+    assertThat(acks.get(restarted).getCardinality()).isEqualTo(totalCount - firstCount);
   }
 
   @ParameterizedTest

@@ -6,10 +6,12 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.load.worker.AckObserver;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.simulation.database.NodeScheduler;
 import org.lossmeter.simulation.database.SimulatedServer;
 import org.lossmeter.simulation.kernel.IoPath;
@@ -24,7 +26,7 @@ final class SimulatedClient {
   private static final long SEARCH_INTERVAL_NANOS = 100 * Simulator.MILLISECOND;
 
   interface OutcomeListener {
-    void recordOutcome(int writeId, Outcome outcome, String node);
+    void recordOutcome(int writeId, Outcome outcome, AckOrigin origin);
   }
 
   private record PendingWrite(int writeId, long sendNanos) {}
@@ -90,9 +92,9 @@ final class SimulatedClient {
   }
 
   private void closeConnection() {
-    String node = connection.node.getName();
+    AckOrigin origin = connection.origin;
     pendingWrites.forEach(
-        write -> listener.recordOutcome(write.writeId(), Outcome.UNANSWERED, node));
+        write -> listener.recordOutcome(write.writeId(), Outcome.UNANSWERED, origin));
     pendingWrites.clear();
     connection = null;
   }
@@ -105,7 +107,7 @@ final class SimulatedClient {
     private final Executor requests;
     private final Executor replies;
     private boolean acknowledged;
-    private String processIdentity = "";
+    private AckOrigin origin;
 
     Connection(SimulatedServer node) {
       this.node = node;
@@ -120,7 +122,7 @@ final class SimulatedClient {
       sendRequest(
           () -> {
             if (node.isPrimary()) {
-              processIdentity = node.getStatus().processIdentity();
+              origin = createOrigin();
               replies.execute(
                   () ->
                       process.runTask(
@@ -139,7 +141,7 @@ final class SimulatedClient {
 
     void executeWrite(PendingWrite write) throws IOException {
       if (!node.isPrimary()) {
-        sendReply(() -> finishWrite(write, Outcome.REJECTED));
+        sendReply(() -> finishWrite(write, Outcome.REJECTED, origin));
         sendReset();
         return;
       }
@@ -148,6 +150,7 @@ final class SimulatedClient {
       GroundTruth.Ack ack =
           new GroundTruth.Ack(
               write.writeId(), write.sendNanos(), environment.truth().getPromotion(node));
+      AckOrigin ackOrigin = createOrigin();
       node.submitWrite(
           write.writeId(),
           new WriteSession() {
@@ -157,7 +160,7 @@ final class SimulatedClient {
                   () -> {
                     environment.truth().recordAck(ack);
                     observeAck(write);
-                    finishWrite(write, Outcome.ACKNOWLEDGED);
+                    finishWrite(write, Outcome.ACKNOWLEDGED, ackOrigin);
                   });
             }
 
@@ -173,14 +176,19 @@ final class SimulatedClient {
       long nowMicros = TimeUnit.NANOSECONDS.toMicros(simulator.getNowNanos());
       if (!acknowledged) {
         acknowledged = true;
-        acks.recordFirstAck(node.getName(), processIdentity, sentMicros, nowMicros);
+        acks.recordFirstAck(node.getName(), origin.processIdentity(), sentMicros, nowMicros);
       }
       acks.recordAck(node.getName(), sentMicros, nowMicros, /* afterCancel= */ false);
     }
 
-    private void finishWrite(PendingWrite write, Outcome outcome) {
+    private AckOrigin createOrigin() {
+      NodeStatus status = node.getStatus();
+      return new AckOrigin(node.getName(), status.processIdentity(), Long.toString(status.term()));
+    }
+
+    private void finishWrite(PendingWrite write, Outcome outcome, AckOrigin replyOrigin) {
       pendingWrites.remove(write);
-      listener.recordOutcome(write.writeId(), outcome, node.getName());
+      listener.recordOutcome(write.writeId(), outcome, replyOrigin);
     }
 
     private void sendReset() {

@@ -11,10 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.ledger.DecisionCompression;
+import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.SealEvidence;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
 
@@ -25,7 +27,7 @@ public final class SimulatedLedger implements LedgerPort, Host {
 
   private static final long LOSS_DETECTION_NANOS = 15_000 * Simulator.MILLISECOND;
 
-  private record Entry(Outcome outcome, String node) {}
+  private record Entry(Outcome outcome, AckOrigin origin) {}
 
   private final Map<String, byte[]> decisions = new HashMap<>();
   private final Map<Integer, Entry> entryByWriteId = new TreeMap<>();
@@ -112,7 +114,7 @@ public final class SimulatedLedger implements LedgerPort, Host {
     if (!majority.isRunnable()) {
       return false;
     }
-    recordOutcome(writeId, Outcome.UNCOVERED, "");
+    recordOutcome(writeId, Outcome.UNCOVERED, ClientJournal.NO_ORIGIN);
     issueOrder.add(writeId);
     return !sealed;
   }
@@ -122,9 +124,9 @@ public final class SimulatedLedger implements LedgerPort, Host {
     return issueOrder;
   }
 
-  void recordOutcome(int writeId, Outcome outcome, String node) {
+  void recordOutcome(int writeId, Outcome outcome, AckOrigin origin) {
     if (!sealed) {
-      entryByWriteId.put(writeId, new Entry(outcome, node));
+      entryByWriteId.put(writeId, new Entry(outcome, origin));
     }
   }
 
@@ -145,8 +147,12 @@ public final class SimulatedLedger implements LedgerPort, Host {
     entryByWriteId.forEach(
         (writeId, entry) -> {
           int sequence = Identities.getSequence(writeId);
-          outcomes.add(
-              Identities.getClientId(writeId), sequence, sequence, entry.outcome(), entry.node());
+          int clientId = Identities.getClientId(writeId);
+          if (entry.outcome() == Outcome.ACKNOWLEDGED) {
+            outcomes.addAcks(clientId, sequence, sequence, entry.origin());
+          } else {
+            outcomes.add(clientId, sequence, sequence, entry.outcome(), entry.origin().node());
+          }
         });
     return outcomes;
   }

@@ -23,6 +23,7 @@ import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.worker.AckObserver;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
@@ -206,7 +207,8 @@ final class SimulatedWorker implements WorkerApi {
     return (long) Math.ceil(schedule.computeSlotsThrough(load, untilNanos) / load.workers());
   }
 
-  private void recordOutcome(int writeId, Outcome outcome, String node) {
+  private void recordOutcome(int writeId, Outcome outcome, AckOrigin origin) {
+    String node = origin.node();
     outcomeCounts.merge(outcome, 1L, Long::sum);
     if (outcome == Outcome.ACKNOWLEDGED) {
       acknowledgedByNode.merge(node, 1L, Long::sum);
@@ -214,7 +216,7 @@ final class SimulatedWorker implements WorkerApi {
         nextAckByNode.remove(node).complete(null);
       }
     }
-    unsentEntries.add(() -> ledger.recordOutcome(writeId, outcome, node));
+    unsentEntries.add(() -> ledger.recordOutcome(writeId, outcome, origin));
   }
 
   private WorkerStatus createStatus() {

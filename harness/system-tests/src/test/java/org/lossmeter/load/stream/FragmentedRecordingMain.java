@@ -14,6 +14,7 @@ import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.scan.StripedIdentitySet;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
@@ -57,7 +58,7 @@ public final class FragmentedRecordingMain {
     EntryWriter writer = new EntryWriter(entry -> replay.acceptEntry("worker-1.1", entry));
     for (int clientId = 1; clientId <= clientCount; clientId++) {
       writer.writeRecord(RecordType.RESERVE, clientId, writesPerClient);
-      writer.writeNode(clientId, "database-1");
+      writer.writeOrigin(clientId, new AckOrigin("database-1", "process-1", "1"));
       writer.writeMarker(new Marker(clientId, Marker.REFERENCE_STEP, 1, 2));
       for (long sequence = 1; sequence <= writesPerClient; sequence += 3) {
         writer.writeRecord(RecordType.ACKNOWLEDGED, clientId, 2);

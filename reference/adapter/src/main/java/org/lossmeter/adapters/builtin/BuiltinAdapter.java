@@ -100,7 +100,9 @@ public final class BuiltinAdapter implements DatabaseAdapter {
         RespDialect.withoutConfirmation(
             List.of(
                 List.of("AUTH", context.plan().token()),
-                List.of("CLIENT", "SETNAME", LOAD_CLIENT_NAME))),
+                List.of("CLIENT", "SETNAME", LOAD_CLIENT_NAME),
+                // Every ack then has the process and term of the handshake.
+                List.of("PINTERM"))),
         context.plan().settings().database().groupCommitInterval());
   }
 

@@ -32,6 +32,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.database.format.ByteReader;
@@ -325,6 +326,13 @@ class BuiltinProtocolTest {
     } finally {
       EventLoops.shutDownGroup(group);
     }
+  }
+
+  @Test
+  void shouldRejectLoadOfAnEarlierTermAfterAReelection() throws Exception {
+    cluster = new BuiltinCluster(directory, "replication.mode=async");
+
+    assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isFalse();
   }
 
   private String runRedisTool(String program, String... arguments) throws Exception {

@@ -15,6 +15,7 @@ public enum Command {
   HELLO(0, Integer.MAX_VALUE),
   CLIENT(1, 3),
   QUIT(0, 0),
+  PINTERM(0, 0),
   ROLE(0, 0),
   INFO(0, Integer.MAX_VALUE),
   STATUS(0, 0),

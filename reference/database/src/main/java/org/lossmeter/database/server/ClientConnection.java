@@ -13,6 +13,7 @@ import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.protocol.RequestParser;
+import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.state.ListRange;
@@ -42,6 +43,8 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
   private final IoTask processTask = this::processRequests;
   private @Nullable ListRange unsentRange;
   private @Nullable String protocolError;
+  private @Nullable PrimaryRole pinnedRole;
+  private boolean rolePinned;
   private String name = "";
   private int pendingWriteCount;
   private int emptyPollCount;
@@ -226,6 +229,16 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
 
   void markAuthenticated() {
     authenticated = true;
+  }
+
+  /** Restricts the writes to {@code role}, which is null if the node is not primary. */
+  void pinPrimaryRole(@Nullable PrimaryRole role) {
+    pinnedRole = role;
+    rolePinned = true;
+  }
+
+  boolean mayWriteTo(PrimaryRole role) {
+    return !rolePinned || role.equals(pinnedRole);
   }
 
   String getName() {

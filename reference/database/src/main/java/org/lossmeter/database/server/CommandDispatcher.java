@@ -83,7 +83,7 @@ public final class CommandDispatcher {
   private void executeCommand(Command command, ClientConnection connection, ByteSlices request)
       throws IOException {
     switch (command) {
-      case RPUSH -> listCommands.appendValues(requirePrimary(), connection, request);
+      case RPUSH -> listCommands.appendValues(requirePinnedTerm(connection), connection, request);
       case LRANGE -> connection.sendRange(listCommands.readRange(request));
       case LLEN ->
           Resp.writeInteger(
@@ -102,6 +102,10 @@ public final class CommandDispatcher {
       case QUIT -> {
         Resp.writeStatus(connection.getOutput(), "OK");
         connection.close();
+      }
+      case PINTERM -> {
+        connection.pinPrimaryRole(node.getPrimaryRole());
+        Resp.writeStatus(connection.getOutput(), "OK");
       }
       case ROLE -> roleCommands.writeRole(connection.getOutput());
       case INFO -> roleCommands.writeInfo(connection.getOutput());
@@ -128,6 +132,14 @@ public final class CommandDispatcher {
     PrimaryRole primary = node.getPrimaryRole();
     if (primary == null) {
       throw new RefusedCommandException("READONLY this node is not the primary");
+    }
+    return primary;
+  }
+
+  private PrimaryRole requirePinnedTerm(ClientConnection connection) {
+    PrimaryRole primary = requirePrimary();
+    if (!connection.mayWriteTo(primary)) {
+      throw new RefusedCommandException("READONLY the term has changed since PINTERM");
     }
     return primary;
   }
