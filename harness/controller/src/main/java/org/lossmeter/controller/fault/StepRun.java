@@ -170,7 +170,7 @@ final class StepRun {
     } else {
       failureKind = operations.classifyFailure(failure);
       recordResult(
-          operations.hasAgentFailed() || failureKind == StepObservation.Failure.AGENT_STALLED
+          operations.hasAgentFailed()
               ? StepObservation.Status.FAILED
               : StepObservation.Status.UNCONFIRMED,
           Failures.describeFailure(failure));

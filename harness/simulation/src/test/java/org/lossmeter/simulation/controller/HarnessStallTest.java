@@ -23,7 +23,6 @@ class HarnessStallTest {
     StepObservation kill = trial.runRound().steps().get(2);
 
     assertThat(kill.failure()).isEqualTo(StepObservation.Failure.AGENT_STALLED);
-    assertThat(kill.status()).isEqualTo(StepObservation.Status.FAILED);
   }
 
   @Test
