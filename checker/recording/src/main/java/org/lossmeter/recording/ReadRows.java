@@ -1,8 +1,8 @@
 package org.lossmeter.recording;
 
 /**
- * The rows that one read returned. From format 3, a read under load omits the <em>older</em> rows:
- * those of earlier rounds that the previous round had verified.
+ * The rows that one read returned. A read under load omits the <em>older</em> rows: those of
+ * earlier rounds that the previous round had verified.
  *
  * @param log empty if the database has no readable log
  * @param missing the older rows that the state lacked

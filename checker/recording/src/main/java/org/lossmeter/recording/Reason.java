@@ -34,5 +34,7 @@ public enum Reason implements SnakeCaseLabeled {
   /** A recorded stall of lossmeter's own processes explains why a primary was not verified. */
   HARNESS_STALLED,
   /** The servers ran without one of the user's files, which could not be read. */
-  UNREAD_CONFIGURATION
+  UNREAD_CONFIGURATION,
+  /** The recording was imported, and no rule has judged its evidence. */
+  LEGACY_FORMAT
 }

@@ -35,29 +35,41 @@ public final class RecordingReader {
    * Reads the recording in {@code directory}.
    *
    * @throws DamagedRecordingException if a file is missing, altered or malformed
-   * @throws UsageException if the recording is intact but has an unsupported format version
+   * @throws UsageException if the recording is intact but has another format version
    */
   public static Recording read(Path directory) throws IOException {
-    return new RecordingReader(directory, Manifest.parse(Manifest.readText(directory)))
-        .readRecording();
-  }
-
-  private Recording readRecording() throws IOException {
-
-    int formatVersion =
-        decodeFile(
-            Manifest.TRIAL,
-            content -> decodeJson(content, JsonNode.class).required("format_version").asInt());
-    if (formatVersion < TrialRecord.FIRST_FORMAT_VERSION
-        || formatVersion > TrialRecord.FORMAT_VERSION) {
-      manifest.verifyFiles(directory);
+    RecordingReader reader = open(directory);
+    int formatVersion = reader.readFormatVersion();
+    if (formatVersion != TrialRecord.FORMAT_VERSION) {
+      reader.manifest.verifyFiles(directory);
       throw new UsageException(
           directory
               + " has format_version "
               + formatVersion
-              + "; this build reads versions up to "
-              + TrialRecord.FORMAT_VERSION);
+              + "; this build records version "
+              + TrialRecord.FORMAT_VERSION
+              + ", and only imports earlier ones");
     }
+    return reader.readTables(reader.readCurrentTrial());
+  }
+
+  /** Reads only the manifest. Every other method throws a {@link DamagedRecordingException} too. */
+  public static RecordingReader open(Path directory) throws IOException {
+    return new RecordingReader(directory, Manifest.parse(Manifest.readText(directory)));
+  }
+
+  public int readFormatVersion() throws IOException {
+    return decodeFile(
+        Manifest.TRIAL,
+        content -> decodeJson(content, JsonNode.class).required("format_version").asInt());
+  }
+
+  public <T> T readTrial(Class<T> type) throws IOException {
+    return decodeFile(Manifest.TRIAL, content -> decodeJson(content, type));
+  }
+
+  /** Returns {@code trial} with the content of the other files. */
+  public Recording readTables(TrialRecord trial) throws IOException {
     Map<String, IdentitySet> validBySource = new HashMap<>();
     validBySource.put(
         AnomalyTable.STATE, decodeFile(Manifest.STATE, RecordingTables::decodeIdentities));
@@ -83,7 +95,7 @@ public final class RecordingReader {
               scans.apply(AnomalyTable.formatSource(name, ReadTable.MISSING)).valid()));
     }
     return new Recording(
-        readTrial(),
+        trial,
         decodeFile(Manifest.EVENTS, RecordingTables::decodeEvents),
         readOutcomes(),
         markers,
@@ -98,9 +110,8 @@ public final class RecordingReader {
             : new IdentitySet());
   }
 
-  private TrialRecord readTrial() throws IOException {
-    TrialRecord trial =
-        decodeFile(Manifest.TRIAL, content -> decodeJson(content, TrialRecord.class));
+  private TrialRecord readCurrentTrial() throws IOException {
+    TrialRecord trial = readTrial(TrialRecord.class);
     Observations observed = trial.observations();
     return observed == null
         ? trial

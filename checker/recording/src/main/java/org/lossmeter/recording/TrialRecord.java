@@ -17,9 +17,9 @@ import org.lossmeter.recording.observation.Observations;
  * @param placement machine by process name
  * @param logReadable false if the database has no readable log
  * @param logPurged true if the server had deleted the oldest part of its log; otherwise null
- * @param faultEvidence like {@code failover} and {@code load}, the evidence of format 1. Later
- *     formats hold them as summaries of {@code observations}, and no rule reads them
- * @param observations null in format 1, and if the controller reported none
+ * @param faultEvidence like {@code failover} and {@code load}, a summary of {@code observations}
+ *     that no rule reads
+ * @param observations null if the controller reported none, and in an imported recording
  */
 @RecordBuilder
 public record TrialRecord(
@@ -40,8 +40,7 @@ public record TrialRecord(
     @Nullable Boolean logPurged,
     @Nullable Observations observations)
     implements TrialRecordBuilder.With {
-  public static final int FIRST_FORMAT_VERSION = 1;
-  public static final int FORMAT_VERSION = 7;
+  public static final int FORMAT_VERSION = 8;
 
   public TrialRecord {
     Objects.requireNonNull(buildVersion, "buildVersion");
@@ -50,11 +49,6 @@ public record TrialRecord(
     Objects.requireNonNull(settings, "settings");
     labels = Map.copyOf(labels);
     placement = Map.copyOf(placement);
-  }
-
-  /** Format 1 holds no observations. */
-  public boolean hasFormat1() {
-    return formatVersion == FIRST_FORMAT_VERSION;
   }
 
   /** Returns the duration setting at the JSON pointer {@code path} in milliseconds, if recorded. */

@@ -14,7 +14,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 /**
  * The facts, besides its verdict and counts, that a campaign takes from an attempt's recording.
  *
- * @param legacyFormat whether the recording has format 1, which holds no observations
+ * @param legacyFormat whether the recording was imported from formats 1 to 7
  * @param faultBegan false only if the recording shows that no fault step began
  * @param stoppedByHarness whether there is positive evidence that the harness ended the attempt
  * @param interrupted whether the coordinator's cancellation or exit ended the attempt early
@@ -59,7 +59,7 @@ public record AttemptEvidence(
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
     LoadObservation load = observed.totalLoad();
     return new AttemptEvidence(
-        trial.hasFormat1(),
+        /* legacyFormat= */ false,
         trial.seed(),
         faultBegan,
         stoppedByHarness,

@@ -42,7 +42,6 @@ public record AttemptSummary(
 
   public AttemptSummary {
     Objects.requireNonNull(evidence, "evidence");
-    // Format 1 has none.
     diagnosis = Objects.requireNonNullElse(diagnosis, Diagnosis.NONE);
   }
 

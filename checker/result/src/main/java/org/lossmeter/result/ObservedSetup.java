@@ -14,7 +14,7 @@ import org.lossmeter.recording.observation.SettingChange;
  */
 public record ObservedSetup(
     ReplicationObservation replication, List<SettingChange> settingChanges) {
-  /** Returns null if no server has an observed replication, as in formats 1 and 2. */
+  /** Returns null if no server has an observed replication. */
   public static @Nullable ObservedSetup of(List<ServerObservation> servers) {
     List<SettingChange> changes =
         servers.stream()

@@ -24,9 +24,9 @@ public enum ReasonDetail {
       Reason.FAULT_INTERRUPTED,
       "the harness delayed step '%s' by %,d ms, past a promotion or the end of an effect"),
   ROUNDS_UNFINISHED(Reason.FAULT_INTERRUPTED, "%,d of %,d rounds ran%s"),
-  NO_FAILOVER_EVIDENCE(Reason.NO_FAILOVER, "the recording has no failover evidence"),
+
   NO_PROMOTION(Reason.NO_FAILOVER, "no fault caused a promotion"),
-  SAME_TERM(Reason.NO_FAILOVER, "no node was promoted: %s is primary in term %d"),
+
   SAME_PRIMARY(Reason.NO_FAILOVER, "no other node took over: %s is still primary"),
   NO_ACK_AFTER_PROMOTION(Reason.NO_FAILOVER, "%s was promoted but acknowledged no write"),
   NO_ACK_AFTER_RECOVERY(

@@ -58,7 +58,7 @@ public final class Reasons {
         number, finished, 0, 0, 0, 0, LossBounds.ZERO, listReasons(), listDetails(), List.of());
   }
 
-  private void addDetail(Reason reason, String detail) {
+  public void addDetail(Reason reason, String detail) {
     detailsByReason.computeIfAbsent(reason, absent -> new LinkedHashSet<>()).add(detail);
   }
 }

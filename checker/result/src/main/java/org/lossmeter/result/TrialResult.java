@@ -3,6 +3,7 @@ package org.lossmeter.result;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -41,6 +42,7 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param rounds one for each injection of the fault
  * @param trial the recording's {@code trial.json}; null only if the recording is damaged
  * @param lossWindows one for each round and client that lost writes
+ * @param legacy null unless the recording was imported
  */
 @RecordBuilder
 public record TrialResult(
@@ -61,7 +63,8 @@ public record TrialResult(
     List<Anomaly> anomalies,
     List<LossWindow> lossWindows,
     LossWindow.@Nullable OmittedWindows omittedLossWindows,
-    List<ClientCounts> clients)
+    List<ClientCounts> clients,
+    @Nullable LegacyOrigin legacy)
     implements TrialResultBuilder.With {
 
   /**
@@ -175,7 +178,8 @@ public record TrialResult(
         List.of(),
         List.of(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Adds the listings of {@code lostByRound} to the decisions about a valid trial. */
@@ -230,7 +234,8 @@ public record TrialResult(
         anomalies,
         windows,
         LossWindow.OmittedWindows.of(lostByRound, windows),
-        clients);
+        clients,
+        null);
   }
 
   private static Map<String, Long> countLostByNode(
@@ -243,6 +248,15 @@ public record TrialResult(
 
   /** Writes the bytes of {@code result.json}, and leaves {@code output} open. */
   public void writeJson(OutputStream output) throws IOException {
-    Json.writeIndented(this, output);
+    Json.writeIndented(toDocument(), output);
+  }
+
+  /** Returns what {@code result.json} serializes. An imported result has its whole trial.json. */
+  public Object toDocument() {
+    return legacy == null
+        ? this
+        : Json.getMapper()
+            .<ObjectNode>valueToTree(this)
+            .set("trial", legacy.details().trialDocument());
   }
 }

@@ -36,7 +36,7 @@ final class AnalyzeCommand implements Callable<Integer> {
     TrialResult result = TrialAnalyzer.analyze(TrialFiles.locateRecording(directory));
     if (format == Format.JSON) {
       try (Writer output = StandardOutput.openWriter()) {
-        Json.writeIndented(result, output);
+        Json.writeIndented(result.toDocument(), output);
       }
     } else {
       StandardOutput.printText(TrialText.format(result));

@@ -17,6 +17,7 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.WriteListing;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.legacy.LegacyImporter;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.VerdictRules;
 import picocli.CommandLine.Command;
@@ -51,21 +52,33 @@ final class WritesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Path recordingDirectory = TrialFiles.locateRecording(directory);
+    LegacyImporter importer;
     Recording recording;
     try {
-      recording = RecordingReader.read(TrialFiles.locateRecording(directory));
+      importer = LegacyImporter.openRecording(recordingDirectory).orElse(null);
+      recording =
+          importer == null
+              ? RecordingReader.read(recordingDirectory)
+              : importer.getRecount().getTables();
     } catch (DamagedRecordingException e) {
       return reportInvalidity(e.toInvalidity());
     }
     Optional<Invalidity> invalidity = VerdictRules.findInvalidity(recording.trial());
     if (invalidity.isPresent()) {
       if (selection == WriteListing.Selection.LOST) {
-        listRoundLoss(Reconciler.reconcile(recording).roundFindings());
+        listRoundLoss(
+            (importer == null ? Reconciler.reconcile(recording) : importer.importResult())
+                .roundFindings());
       }
       return reportInvalidity(invalidity.get());
     }
     try (Writer output = StandardOutput.openWriter()) {
-      WriteListing.writeCsv(recording, selection, round, output);
+      if (importer == null) {
+        WriteListing.writeCsv(recording, selection, round, output);
+      } else {
+        WriteListing.writeCsv(importer.getRecount(), selection, round, output);
+      }
     }
     return ExitCode.OK;
   }

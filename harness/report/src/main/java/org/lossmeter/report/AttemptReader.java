@@ -5,12 +5,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
-import org.lossmeter.recording.file.PlantedLog;
 import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptEvidence;
@@ -25,7 +23,6 @@ import org.lossmeter.rules.campaign.RowPartRules;
 
 /** Reads what a campaign keeps of an attempt from the attempt's directory. */
 public final class AttemptReader {
-  private static final int FIRST_FORMAT_WITH_PLANTED_WRITES = 3;
 
   private AttemptReader() {}
 
@@ -67,13 +64,10 @@ public final class AttemptReader {
     Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
     CalibrationOutcome calibration = null;
     if (result.counts() != null && RecordedSettings.isCalibration(trial.settings())) {
-      Recording recording = RecordingReader.read(recordingDirectory);
-      if (trial.formatVersion() < FIRST_FORMAT_WITH_PLANTED_WRITES) {
-        recording =
-            recording.withPlanted(
-                PlantedLog.readPlanted(attemptDirectory.resolve(TrialFiles.LOGS)));
-      }
-      calibration = CalibrationRules.compareIdentities(recording);
+      calibration =
+          result.legacy() == null
+              ? CalibrationRules.compareIdentities(RecordingReader.read(recordingDirectory))
+              : result.legacy().details().calibration();
     }
     return createSummary(
         directory,
@@ -94,6 +88,7 @@ public final class AttemptReader {
       @Nullable String recordingDigest,
       @Nullable CalibrationOutcome calibration) {
     TrialRecord trial = Objects.requireNonNull(result.trial());
+    Long measuredRate = AutoRate.findMeasuredRate(trial);
     return new AttemptSummary(
         directory,
         trial.attemptId(),
@@ -110,7 +105,9 @@ public final class AttemptReader {
             .min(WindowSummary.WORST_FIRST)
             .orElse(null),
         calibration,
-        AttemptRules.assessAttempt(result, AutoRate.findMeasuredRate(trial)),
+        result.legacy() == null
+            ? AttemptRules.assessAttempt(result, measuredRate)
+            : result.legacy().details().evidence().withMeasuredRate(measuredRate),
         result.diagnosis(),
         RowPartRules.listParts(result));
   }

@@ -6,11 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.rules.legacy.LegacyImporter;
 
 /** Reads and writes the result files of a campaign directory. Every write is atomic. */
 public final class CampaignFiles {
@@ -42,7 +43,7 @@ public final class CampaignFiles {
   }
 
   /**
-   * Reads {@code campaign.json} without verifying it. An earlier format is migrated, which reads
+   * Reads {@code campaign.json} without verifying it. An earlier format is imported, which reads
    * its recordings.
    *
    * @throws UsageException if the file is missing, malformed or of another format version
@@ -56,8 +57,8 @@ public final class CampaignFiles {
     try {
       JsonNode document = Json.fromBytes(content, JsonNode.class);
       int formatVersion = document.path("format_version").asInt();
-      if (CampaignMigration.hasEarlierFormat(document)) {
-        return new CampaignMigration(document).migrateCampaign(campaignDirectory);
+      if (LegacyImporter.isLegacyFormat(formatVersion)) {
+        return new LegacyCampaign(campaignDirectory, document).importCampaign();
       }
       if (formatVersion != CampaignResult.FORMAT_VERSION) {
         throw new UsageException(
@@ -81,31 +82,13 @@ public final class CampaignFiles {
             + "; expected the --output directory of a campaign");
   }
 
-  /**
-   * Returns whether the published verdict, rows and totals follow from the published attempts.
-   *
-   * @param campaign what {@link #read} returned for {@code campaignDirectory}
-   */
-  static boolean isConsistent(Path campaignDirectory, CampaignResult campaign) throws IOException {
-    JsonNode document = readDocument(campaignDirectory);
-    return CampaignMigration.hasEarlierFormat(document)
-        ? new CampaignMigration(document).isConsistent()
-        : campaign.recompute().equals(campaign);
-  }
-
-  /**
-   * Names the published conclusions that differ in {@code campaign}, which {@link #read} returned.
-   */
-  static List<String> listCorrections(Path campaignDirectory, CampaignResult campaign)
-      throws IOException {
-    JsonNode document = readDocument(campaignDirectory);
-    return CampaignMigration.hasEarlierFormat(document)
-        ? new CampaignMigration(document).listCorrections(campaign)
-        : List.of();
-  }
-
-  private static JsonNode readDocument(Path campaignDirectory) throws IOException {
-    return Json.fromBytes(
-        Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
+  /** Returns the {@code campaign.json} that {@link #read} accepted, if it has an earlier format. */
+  static Optional<LegacyCampaign> findLegacyCampaign(Path campaignDirectory) throws IOException {
+    JsonNode document =
+        Json.fromBytes(
+            Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
+    return LegacyImporter.isLegacyFormat(document.path("format_version").asInt())
+        ? Optional.of(new LegacyCampaign(campaignDirectory, document))
+        : Optional.empty();
   }
 }

@@ -48,7 +48,7 @@ public record CampaignResult(
     Map<String, ControlProof> controlProofs,
     Map<String, JsonNode> settings,
     List<TrialSummary> trials) {
-  public static final int FORMAT_VERSION = 7;
+  public static final int FORMAT_VERSION = 8;
 
   public CampaignResult {
     if (!(targetBound >= Answer.MIN_TARGET && targetBound < 1)) {

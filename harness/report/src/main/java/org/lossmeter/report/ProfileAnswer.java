@@ -17,7 +17,7 @@ import org.lossmeter.result.ProfileSummary;
  *     answer is not yet and further clean campaigns can change it
  * @param tested the database, its failover manager and the settings that bear on durability
  * @param serverVersions as the servers reported them; likewise {@code serverSettings}
- * @param legacyFormat whether an attempt has recording format 1
+ * @param legacyFormat whether an attempt was imported from formats 1 to 7
  */
 public record ProfileAnswer(
     String name,

@@ -3,17 +3,11 @@ package org.lossmeter.report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
-import org.lossmeter.recording.LossBounds;
-import org.lossmeter.recording.RecordingReader;
-import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.result.Counts;
+import org.lossmeter.report.view.LegacyText;
+import org.lossmeter.result.LegacyOrigin;
 import org.lossmeter.result.TrialResult;
-import org.lossmeter.rules.trial.VerdictRules;
 
 /**
  * The comparison of one {@code result.json} with the result that its recording gives.
@@ -22,30 +16,44 @@ import org.lossmeter.rules.trial.VerdictRules;
  */
 record ResultCheck(Optional<String> problem, Optional<String> correction) {
 
-  static ResultCheck compareResult(Path resultFile, Path recordingDirectory, TrialResult result)
-      throws IOException {
-    TrialRecord trial = result.trial();
-    if (trial == null) {
+  private static final String DIFFERENCE =
+      "result.json differs from the result that the recording gives";
+
+  static ResultCheck compareResult(Path resultFile, TrialResult result) throws IOException {
+    if (result.trial() == null) {
       return ofProblem("the recording is damaged: " + result.reasonDetails().get(0));
     }
     if (!Files.exists(resultFile)) {
       return ofProblem("result.json is missing");
     }
-    if (Sha256.computeHex(resultFile).equals(Sha256.computeHex(result::writeJson))) {
+    if (result.legacy() != null) {
+      return compareImportedResult(result, result.legacy());
+    }
+    return Sha256.computeHex(resultFile).equals(Sha256.computeHex(result::writeJson))
+        ? ofIntact(Optional.empty())
+        : ofProblem(DIFFERENCE);
+  }
+
+  private static ResultCheck compareImportedResult(TrialResult result, LegacyOrigin origin) {
+    if (origin.storedResult() == LegacyOrigin.StoredResult.DIFFERS) {
+      return ofProblem(DIFFERENCE);
+    }
+    String current =
+        LegacyText.describeResult(
+            result.verdict(), result.counts() == null ? result.roundLoss() : result.lossBounds());
+    String stored = LegacyText.describeStoredResult(origin);
+    boolean corrected = origin.storedResult() == LegacyOrigin.StoredResult.CORRECTED;
+    if (!corrected && current.equals(stored)) {
       return ofIntact(Optional.empty());
     }
-    if (trial.hasFormat1()
-        && Format1Migration.matchesPublishedResult(
-            resultFile, RecordingReader.read(recordingDirectory), result)) {
-      return ofIntact(describeFormat1Correction(result.counts()));
-    }
-    Optional<EarlierResult> published =
-        !trial.hasFormat1() && trial.formatVersion() < TrialRecord.FORMAT_VERSION
-            ? EarlierResult.readIfIntact(resultFile, recordingDirectory, result)
-            : Optional.empty();
-    return published
-        .map(document -> ofIntact(document.describeCorrection()))
-        .orElseGet(() -> ofProblem("result.json differs from the result that the recording gives"));
+    String cause =
+        corrected
+            ? "predates a corrected counting rule"
+            : "has matching counts, and its evidence is not judged again";
+    return ofIntact(
+        Optional.of(
+            "format %s %s; the trial is %s (stored: %s)"
+                .formatted(origin.formatVersion(), cause, current, stored)));
   }
 
   private static ResultCheck ofProblem(String problem) {
@@ -54,25 +62,5 @@ record ResultCheck(Optional<String> problem, Optional<String> correction) {
 
   private static ResultCheck ofIntact(Optional<String> correction) {
     return new ResultCheck(Optional.empty(), correction);
-  }
-
-  /** Describes how {@code counts} differ from those that format 1 published. */
-  private static Optional<String> describeFormat1Correction(@Nullable Counts counts) {
-    if (counts == null || counts.countLogOnly() == 0) {
-      return Optional.empty();
-    }
-    LossBounds published =
-        VerdictRules.computeLossBounds(Format1Migration.computePublishedCounts(counts));
-    LossBounds corrected = VerdictRules.computeLossBounds(counts);
-    return Optional.of(
-        String.format(
-            Locale.ROOT,
-            "format 1 counted %s as present instead of indeterminate; with this correction acknowledged_log_only is %,d and the loss bounds are %,d to %,d (published: %,d to %,d)",
-            Numbers.formatCount(counts.countLogOnly(), "log-only write"),
-            counts.acknowledgedLogOnly(),
-            corrected.lower(),
-            corrected.upper(),
-            published.lower(),
-            published.upper()));
   }
 }

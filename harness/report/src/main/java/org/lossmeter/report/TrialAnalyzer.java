@@ -2,6 +2,7 @@ package org.lossmeter.report;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
@@ -9,6 +10,7 @@ import org.lossmeter.report.diagnosis.TrialDiagnosis;
 import org.lossmeter.report.view.CauseView;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.legacy.LegacyImporter;
 import org.lossmeter.rules.trial.Reconciler;
 
 /** Computes a trial's result from the files of its recording. */
@@ -22,7 +24,10 @@ public final class TrialAnalyzer {
    */
   public static TrialResult analyze(Path recordingDirectory) throws IOException {
     try {
-      return analyze(RecordingReader.read(recordingDirectory));
+      Optional<LegacyImporter> importer = LegacyImporter.openRecording(recordingDirectory);
+      return importer.isPresent()
+          ? importer.get().importResult()
+          : analyze(RecordingReader.read(recordingDirectory));
     } catch (DamagedRecordingException e) {
       return TrialResult.createInvalid(e.toInvalidity(), null);
     }

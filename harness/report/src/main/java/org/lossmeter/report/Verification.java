@@ -22,9 +22,12 @@ import org.lossmeter.result.TrialSummary;
  * The outcome of checking published results against their recordings.
  *
  * @param problems one line per mismatch; empty if everything agrees
- * @param corrections one line per intact result of an earlier format that a corrected rule changes
+ * @param corrections one line per intact result of an earlier format that now reads differently
  */
 public record Verification(int recordingCount, List<String> problems, List<String> corrections) {
+  static final String TOTALS_PROBLEM =
+      "campaign.json: the verdict, rows or totals differ from those that its attempts give";
+
   private static final String TRIALS_DIRECTORY = "trials";
 
   /** Deep enough for {@code trials/TRIAL/ATTEMPT}. */
@@ -36,7 +39,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     Path resultFile =
         recordingDirectory.toAbsolutePath().normalize().resolveSibling(TrialFiles.RESULT);
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
-    ResultCheck check = ResultCheck.compareResult(resultFile, recordingDirectory, result);
+    ResultCheck check = ResultCheck.compareResult(resultFile, result);
     return new Verification(
         1, check.problem().stream().toList(), check.correction().stream().toList());
   }
@@ -90,7 +93,9 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         problems.add(attempt.directory() + ": attempt " + attempt.attemptId() + " is listed twice");
       }
     }
-    for (Verification attempt : verifyAttempts(campaignDirectory, campaign, counted, useCache)) {
+    Optional<LegacyCampaign> legacy = CampaignFiles.findLegacyCampaign(campaignDirectory);
+    for (Verification attempt :
+        verifyAttempts(campaignDirectory, campaign, counted, useCache, legacy.isPresent())) {
       problems.addAll(attempt.problems());
       corrections.addAll(attempt.corrections());
     }
@@ -102,11 +107,12 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
                 problems.add("campaign.json: settings " + digest + " do not match their digest");
               }
             });
-    if (problems.isEmpty() && !CampaignFiles.isConsistent(campaignDirectory, campaign)) {
-      problems.add(
-          "campaign.json: the verdict, rows or totals differ from those that its attempts give");
+    if (problems.isEmpty() && legacy.isPresent()) {
+      problems.addAll(legacy.get().listProblems(campaign));
+      corrections.addAll(legacy.get().listCorrections(campaign));
+    } else if (problems.isEmpty() && !campaign.recompute().equals(campaign)) {
+      problems.add(TOTALS_PROBLEM);
     }
-    corrections.addAll(CampaignFiles.listCorrections(campaignDirectory, campaign));
     if (!running) {
       problems.addAll(
           findUnlistedRecordings(
@@ -126,7 +132,11 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
 
   /** Skips each invalid entry whose recording was replaced by one that {@code counted} lists. */
   private static List<Verification> verifyAttempts(
-      Path campaignDirectory, CampaignResult campaign, CampaignResult counted, boolean useCache)
+      Path campaignDirectory,
+      CampaignResult campaign,
+      CampaignResult counted,
+      boolean useCache,
+      boolean imported)
       throws IOException {
     Set<AttemptSummary> published = new HashSet<>(TrialSummary.listAttempts(campaign.trials()));
     Set<String> replacedDirectories =
@@ -145,7 +155,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         entry ->
             useCache && matchesCache(campaignDirectory, entry.getKey(), entry.getValue())
                 ? new Verification(1, List.of(), List.of())
-                : verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue()));
+                : verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue(), imported));
   }
 
   private static boolean matchesCache(
@@ -165,17 +175,18 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     return trial.settingsDigest().equals(attempt.settingsDigest()) && trial.fault().equals(fault);
   }
 
+  /** If the campaign is {@code imported}, {@link LegacyCampaign} checks its stored entries. */
   private static Verification verifyAttempt(
-      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt) throws IOException {
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, boolean imported)
+      throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
-    ResultCheck check =
-        ResultCheck.compareResult(directory.resolve(TrialFiles.RESULT), recordingDirectory, result);
+    ResultCheck check = ResultCheck.compareResult(directory.resolve(TrialFiles.RESULT), result);
     Optional<String> problem =
         check.problem().isPresent()
             ? check.problem()
-            : checkEntry(campaignDirectory, trial, attempt, result);
+            : checkEntry(campaignDirectory, trial, attempt, result, imported);
     String prefix = attempt.directory() + ": ";
     return new Verification(
         1,
@@ -184,11 +195,16 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
   }
 
   private static Optional<String> checkEntry(
-      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, TrialResult result)
+      Path campaignDirectory,
+      TrialSummary trial,
+      AttemptSummary attempt,
+      TrialResult result,
+      boolean imported)
       throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
 
-    if (!AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
+    if (!imported
+        && !AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
       return Optional.of("the entry in campaign.json differs from the recording");
     }
     if (!belongsToTrial(attempt, result.fault(), trial)) {

@@ -16,6 +16,7 @@ import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.WriteClass;
+import org.lossmeter.rules.legacy.LegacyRecount;
 import org.lossmeter.rules.trial.Classification;
 import org.lossmeter.rules.trial.Rounds;
 
@@ -49,15 +50,38 @@ public final class WriteListing {
       Recording recording, Selection selection, @Nullable Integer onlyRound, Appendable output)
       throws IOException {
     Rounds rounds = new Rounds(recording);
-    Classification classification = new Classification(rounds);
-    IdentitySet identities =
-        switch (selection) {
-          case LOST -> classification.getIdentities(WriteClass.LOST);
-          case INDETERMINATE -> classification.getIdentities(WriteClass.INDETERMINATE);
-          case PRESENT -> classification.getIdentities(WriteClass.PRESENT);
-          case LOG_ONLY -> classification.getLogOnly();
-        };
-    List<IdentitySet> parts = rounds.splitByRound(identities);
+    writeCsv(
+        recording,
+        rounds.splitByRound(selectWrites(new Classification(rounds), selection)),
+        onlyRound,
+        output);
+  }
+
+  /**
+   * Like {@link #writeCsv(Recording, Selection, Integer, Appendable)}, for an imported recording.
+   */
+  public static void writeCsv(
+      LegacyRecount recount, Selection selection, @Nullable Integer onlyRound, Appendable output)
+      throws IOException {
+    writeCsv(
+        recount.getTables(),
+        recount.splitByRound(selectWrites(recount.getClassification(), selection)),
+        onlyRound,
+        output);
+  }
+
+  private static IdentitySet selectWrites(Classification classification, Selection selection) {
+    return switch (selection) {
+      case LOST -> classification.getIdentities(WriteClass.LOST);
+      case INDETERMINATE -> classification.getIdentities(WriteClass.INDETERMINATE);
+      case PRESENT -> classification.getIdentities(WriteClass.PRESENT);
+      case LOG_ONLY -> classification.getLogOnly();
+    };
+  }
+
+  private static void writeCsv(
+      Recording recording, List<IdentitySet> parts, @Nullable Integer onlyRound, Appendable output)
+      throws IOException {
     if (onlyRound != null && (onlyRound < 1 || onlyRound > parts.size())) {
       throw new UsageException("--round is " + onlyRound + "; expected 1 to " + parts.size());
     }

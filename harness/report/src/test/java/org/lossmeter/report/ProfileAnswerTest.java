@@ -40,17 +40,13 @@ class ProfileAnswerTest {
     "INTERRUPTED,yes",
     "UNCOVERED,not_yet",
     "TIMED_OUT,not_yet",
-    "FORMAT_1,not_yet",
     "LOG_ONLY,no",
     "LOSS,no",
     "UNPLANNED_LOSS,no"
   })
   void givesSameAnswerFirstInEveryFormat(SyntheticAttempt firstAttempt, String expected)
       throws IOException {
-    campaign.addAttempts(firstAttempt);
-    if (firstAttempt != SyntheticAttempt.FORMAT_1) {
-      campaign.addAttempts(CLEAN);
-    }
+    campaign.addAttempts(firstAttempt, CLEAN);
     CampaignReport report = buildReport();
     String sentence = "Profile safe: " + expected.replace('_', ' ') + "\n";
     JsonNode json = Json.getMapper().readTree(ReportFormat.JSON.renderReport(report));

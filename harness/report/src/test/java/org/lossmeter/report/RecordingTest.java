@@ -33,6 +33,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -56,7 +57,7 @@ class RecordingTest {
             EventKinds.LOG_TRUNCATED,
             "",
             Map.of("records", "4000", "text", "a,\"b\"\r\n\u00e9")));
-    builder.faultEvidence = RecordingBuilder.createFaultEvidence(false, false);
+
     builder.writeTo(directory);
   }
 
@@ -191,7 +192,9 @@ class RecordingTest {
   @Test
   void refusesNewerFormatVersion() throws IOException {
     replaceWithChecksum(
-        "trial.json", "\"format_version\": " + builder.formatVersion, "\"format_version\": 99");
+        "trial.json",
+        "\"format_version\": " + TrialRecord.FORMAT_VERSION,
+        "\"format_version\": 99");
 
     assertThatThrownBy(() -> TrialAnalyzer.analyze(directory))
         .isInstanceOf(UsageException.class)

@@ -39,7 +39,7 @@ enum SyntheticAttempt {
   RECOVERY,
   /** Slots were dropped, but not around the fault. */
   SHORTFALL,
-  FORMAT_1,
+
   DEGRADED_BEFORE_FAULT,
   SETUP_FAILED,
   INTERRUPTED,
@@ -100,7 +100,7 @@ enum SyntheticAttempt {
       return new SyntheticRounds(this, settings).createRecording(trial, server);
     }
     return new Recording(
-        this == FORMAT_1 || trial.invalidity() != null
+        trial.invalidity() != null
             ? trial
             : EvidenceSummaries.addObservations(
                 trial, SyntheticObservations.createObservations(this, server)),
@@ -146,7 +146,7 @@ enum SyntheticAttempt {
             List.of(),
             List.of());
     return new TrialRecord(
-        this == FORMAT_1 ? 1 : TrialRecord.FORMAT_VERSION,
+        TrialRecord.FORMAT_VERSION,
         buildVersion,
         attemptId,
         labels,

@@ -45,7 +45,6 @@ class TrialReportTest {
       value = {
         "SHORTFALL|kill-9|Load shortfall, of 60,000 scheduled writes: 5,000 dropped",
         "RECOVERY|crash-restart|This was a recovery, not a failover",
-        "FORMAT_1|kill-9|Recording format 1",
         "LOG_ONLY|kill-9|Loss bounds: 0 to 1. The new primary has 1 acknowledged write only in its log"
       })
   void statesWhatLimitsTheVerdict(SyntheticAttempt kind, String fault, String expected)

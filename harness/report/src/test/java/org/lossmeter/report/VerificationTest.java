@@ -3,12 +3,10 @@ package org.lossmeter.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Function;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,12 +14,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
-import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialSummary;
 
 class VerificationTest {
@@ -112,66 +107,5 @@ class VerificationTest {
     assertThat(Verification.verifyWithCache(campaign.directory, published, published))
         .isEqualTo(verification);
     assertThat(verification.problems()).singleElement().asString().contains(expected);
-  }
-
-  @Test
-  void format6MayPoolSeveralSettingsOfOneProfile(@TempDir Path directory) throws IOException {
-    CampaignResult result =
-        new SyntheticCampaign(directory, 1)
-            .planTrial("safe", Expectation.ZERO_LOSS)
-            .addAttempts(SyntheticAttempt.CLEAN)
-            .planTrial("safe", Expectation.ZERO_LOSS, "fault.type=pause", "failover.settle_time=9s")
-            .addAttempts(SyntheticAttempt.LOSS)
-            .build();
-    ObjectNode published = Json.fromBytes(Json.toBytes(result), ObjectNode.class);
-
-    assertThat(new CampaignMigration(published.put("format_version", 6)).isConsistent()).isTrue();
-    assertThat(new CampaignMigration(published.put("format_version", 5)).isConsistent()).isFalse();
-  }
-
-  @Test
-  void correctsAYesThatOmittedTheUncoveredRoundOfAnotherVariant(@TempDir Path directory)
-      throws IOException {
-    SyntheticCampaign upgraded = new SyntheticCampaign(directory, 1);
-    upgraded.planTrial("safe", Expectation.ZERO_LOSS).addAttempts(SyntheticAttempt.CLEAN);
-    upgraded.setServer("2.0", "on");
-    upgraded.planTrial("safe", Expectation.ZERO_LOSS).addAttempts(SyntheticAttempt.CLEAN);
-    CampaignResult clean = upgraded.build();
-    TrialSummary last = clean.trials().get(1);
-    AttemptSummary attempt = last.attempts().get(0);
-    AttemptEvidence uncovered =
-        attempt.evidence().withRounds(new RoundTally(2, 1, 0, 0, 0, 0, 1, 0, 1));
-    Function<AttemptEvidence, CampaignResult> createResult =
-        evidence ->
-            CampaignResult.of(
-                clean.campaigns(),
-                clean.settings(),
-                List.of(
-                    clean.trials().get(0),
-                    last.withAttempts(List.of(attempt.withEvidence(evidence)))),
-                0.96);
-    ObjectNode published =
-        Json.fromBytes(Json.toBytes(createResult.apply(uncovered)), ObjectNode.class);
-    published.withObject("/trials/1/attempts/0/evidence").put("servers_changed", true);
-
-    CampaignMigration migration = new CampaignMigration(published.put("format_version", 6));
-
-    assertThat(migration.isConsistent()).isTrue();
-    assertThat(migration.listCorrections(createResult.apply(uncovered.withServersChanged(true))))
-        .anyMatch(text -> text.contains("the answer for profile safe is not_yet"))
-        .anyMatch(text -> text.contains("the loss probability bound of profile safe"));
-  }
-
-  @Test
-  void namesTheRowToWhichACorrectionMovesALoss(@TempDir Path directory) throws IOException {
-    ObjectNode published = Json.fromBytes(Json.toBytes(campaign.build()), ObjectNode.class);
-    CampaignResult migrated =
-        new SyntheticCampaign(directory, 1)
-            .planTrial("safe", Expectation.ZERO_LOSS)
-            .addAttempts(SyntheticAttempt.UNPLANNED_LOSS)
-            .build();
-
-    assertThat(new CampaignMigration(published.put("format_version", 3)).listCorrections(migrated))
-        .anyMatch(text -> text.contains("under kill-9 + unplanned fault is 13,500 to 13,500"));
   }
 }

@@ -39,20 +39,20 @@ class RecordedCampaignTest {
     assertThat(runCommand(0, "verify", ".").lines())
         .satisfiesExactly(
             line -> assertThat(line).startsWith("Verified 4 recordings"),
+            line -> assertThat(line).contains("0002-safe", "is inconclusive", "(stored: zero_loss"),
             line ->
-                assertThat(line).contains("Correction: " + LOG_ONLY, "625 log-only", "0 to 622"),
-            line -> assertThat(line).contains("attempt-2", "800 log-only", "0 to 795"));
+                assertThat(line).contains("Correction: " + LOG_ONLY, "counting rule", "0 to 622"),
+            line -> assertThat(line).contains("attempt-2", "counting rule", "0 to 795"));
   }
 
   @Test
-  void reportKeepsVerdictsAndCountsOfTrialsWithoutLogOnlyWrites() throws IOException {
+  void reportKeepsCountsOfTrialsWithoutLogOnlyWrites() throws IOException {
     JsonNode published = Json.getMapper().readTree(FIXTURE.resolve("campaign.json").toFile());
     JsonNode current = Json.getMapper().readTree(runCommand(5, "report", ".", "--format", "json"));
 
     for (int trialIndex = 0; trialIndex < 2; trialIndex++) {
       String attempt = "/trials/" + trialIndex + "/attempts/0/";
-      assertThat(current.at(attempt + "verdict"))
-          .isEqualTo(published.requiredAt(attempt + "verdict"));
+
       assertThat(Json.getMapper().treeToValue(current.at(attempt + "counts"), Counts.class))
           .isEqualTo(
               Json.getMapper().treeToValue(published.requiredAt(attempt + "counts"), Counts.class));

@@ -19,11 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.Outcome;
-import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialSummary;
@@ -51,7 +51,7 @@ class RecordedTrialTest {
     }
     Path campaignDirectory = directory.resolve("night");
     AttemptSummary attempt = AttemptReader.readSummary(campaignDirectory, trialDirectory);
-    JsonNode settings = RecordingReader.read(FIXTURE.resolve("recording")).trial().settings();
+    JsonNode settings = TrialAnalyzer.analyze(FIXTURE.resolve("recording")).trial().settings();
     TrialSummary trial =
         new TrialSummary(
             "night",
@@ -88,12 +88,8 @@ class RecordedTrialTest {
             .isZero();
       }
     }
-    assertThat(result.remove("diagnosis").findValuesAsText("mechanism"))
-        .containsExactly("async_replication");
-    // The wording of a cause depends on the build.
-    JsonNode archived = Json.getMapper().readTree(FIXTURE.resolve("result.json").toFile());
-    assertThat(result.replace("causes", archived.get("causes")).toString())
-        .contains("Replication is async");
+    result.remove("diagnosis");
+    assertThat(result.remove("legacy").get("stored_result").asText()).isEqualTo("matches");
     assertThat(FIXTURE.resolve("result.json")).hasBinaryContent(Json.toIndentedBytes(result));
   }
 
@@ -110,8 +106,7 @@ class RecordedTrialTest {
     assertThat(
             runCommand(3, "report", "night", "night", "--bound", "5%", "--output", "summary")
                 .readStdout())
-        .contains("1,931 lost in 1 of 1 failover", "(5%)", "--set load.clients=4")
-        .doesNotContain("database.nodes=0");
+        .contains("1,931 lost in 1 of 1 failover", "(5%)");
     assertThat(directory.resolve("summary").toFile().list())
         .containsExactlyInAnyOrder(
             "report.txt", "report.json", "report.html", "report.md", "report.csv", "junit.xml");

@@ -46,7 +46,7 @@ class RecountQueryTest {
   @Test
   void agreesWithReconcilerOnRealRecording() throws Exception {
     assertQueryAgrees(RecordedTrialTest.FIXTURE.resolve("recording"));
-    assertQueryAgrees(Format2TrialTest.FIXTURES.resolve("unread-primary/recording"));
+    assertQueryAgrees(LegacyTrialTest.FIXTURES.resolve("format-2-trials/unread-primary/recording"));
     assertQueryAgrees(
         RecordedCampaignTest.FIXTURE.resolve(RecordedCampaignTest.LOG_ONLY).resolve("recording"));
   }
@@ -64,7 +64,7 @@ class RecountQueryTest {
     }
     TrialRecord trial =
         new TrialRecord(
-            1,
+            TrialRecord.FORMAT_VERSION,
             "test",
             "a1",
             Map.of(),

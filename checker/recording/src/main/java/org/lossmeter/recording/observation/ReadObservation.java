@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param since the name of the previous round's read, if this read's rows cover only the writes
  *     after that read's marker
  * @param olderRowCount how many rows the node had of those up to the marker of {@code since} that
- *     were verified; null without {@code since}, and before format 3
+ *     were verified; null without {@code since}
  */
 public record ReadObservation(
     String node,

@@ -16,8 +16,10 @@ public final class CalibrationRules {
 
   /** Requires a valid {@code recording}. */
   public static CalibrationOutcome compareIdentities(Recording recording) {
-    Classification classes = new Classification(new Rounds(recording));
-    IdentitySet planted = recording.planted();
+    return compareIdentities(new Classification(new Rounds(recording)), recording.planted());
+  }
+
+  public static CalibrationOutcome compareIdentities(Classification classes, IdentitySet planted) {
     IdentitySet lost = classes.getIdentities(WriteClass.LOST);
     IdentitySet unconfirmed =
         classes

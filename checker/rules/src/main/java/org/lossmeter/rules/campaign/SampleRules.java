@@ -35,6 +35,7 @@ public final class SampleRules {
           Reason.NO_ACKS_BEFORE_FAULT,
           Reason.UNDER_LOAD,
           Reason.INSUFFICIENT_ACKS,
+          Reason.LEGACY_FORMAT,
           Reason.HARNESS_STALLED);
 
   private SampleRules() {}
@@ -147,7 +148,7 @@ public final class SampleRules {
                         invalidity != null && invalidity.hasDisturbedRound(round.number())))
             .toList();
     if (classes.isEmpty() && result.roundLoss() != null) {
-      // Format 2 published only the sum of the rounds' bounds.
+      // Only the sum of the rounds' bounds is known.
       classes = List.of(result.roundLoss().lower() > 0 ? RoundClass.LOSS : RoundClass.UNRESOLVED);
     }
     int lossCount = Collections.frequency(classes, RoundClass.LOSS);
@@ -189,7 +190,8 @@ public final class SampleRules {
 
   private static boolean wasDisturbedByMachine(TrialResult result, Round round) {
     TrialRecord trial = Objects.requireNonNull(result.trial());
-    return HarnessFailureRules.of(trial).hasFailedInRound(round.number());
+    return trial.observations() != null
+        && HarnessFailureRules.of(trial).hasFailedInRound(round.number());
   }
 
   private static boolean isRecovery(Round round) {

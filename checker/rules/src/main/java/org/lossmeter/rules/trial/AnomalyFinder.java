@@ -17,7 +17,6 @@ import org.lossmeter.result.WriteClass;
 
 /** Compares the reads with each other and with the ledger. */
 public final class AnomalyFinder {
-  private static final int FIRST_FORMAT_WITH_UNCOVERED_EXEMPTION = 4;
 
   final List<Anomaly> anomalies;
   private final Rounds rounds;
@@ -54,7 +53,7 @@ public final class AnomalyFinder {
   }
 
   /** Returns a new map of the identities of each kind that has them, but {@link Kind#CORRUPT}. */
-  public Map<Kind, IdentitySet> getIdentities() {
+  Map<Kind, IdentitySet> getIdentities() {
     return new EnumMap<>(identities);
   }
 
@@ -77,14 +76,7 @@ public final class AnomalyFinder {
 
   private long[] countByRound(Kind kind) {
     IdentitySet rows = Objects.requireNonNull(identities.get(kind));
-    if (kind == Kind.DISAPPEARED && !rounds.hasOlderRowCounts()) {
-      // Without counts of the older rows, a row may have disappeared in any round from its own on.
-      long[] counts = countRows(rounds.splitBySendingRound(rows));
-      for (int index = 1; index < counts.length; index++) {
-        counts[index] += counts[index - 1];
-      }
-      return counts;
-    }
+
     return countRows(
         switch (kind) {
           case DISAPPEARED -> rounds.disappearances.rowsByRound;
@@ -98,18 +90,12 @@ public final class AnomalyFinder {
   }
 
   /**
-   * A commit that waits for a replica is logged, but neither visible nor answered. Format 1 read
-   * after a replicated barrier write, when no commit could still be waiting. An uncovered write may
-   * be such a commit, and already counts as absent. Earlier formats keep their published anomalies.
+   * A commit that waits for a replica is logged, but neither visible nor answered. An uncovered
+   * write may be such a commit, and already counts as absent.
    */
   private static IdentitySet findLogOnly(Recording recording, Classification classes) {
     IdentitySet waiting =
-        recording.trial().hasFormat1()
-            ? new IdentitySet()
-            : classes.getIdentities(Outcome.UNANSWERED);
-    if (recording.trial().formatVersion() >= FIRST_FORMAT_WITH_UNCOVERED_EXEMPTION) {
-      waiting = waiting.union(classes.getIdentities(Outcome.UNCOVERED));
-    }
+        classes.getIdentities(Outcome.UNANSWERED).union(classes.getIdentities(Outcome.UNCOVERED));
     return recording
         .log()
         .valid()

@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.WriteClass;
 
@@ -21,14 +23,25 @@ public final class Classification {
   private final IdentitySet lost;
   private final IdentitySet indeterminate;
 
-  /** Classifies the writes. Without a final read, a write is present unless a read lacked it. */
   public Classification(Rounds rounds) {
-    outcomes = rounds.recording.outcomes();
+    this(
+        rounds.recording.outcomes(),
+        rounds.reads.stream().map(read -> new CoveredRead(read.covered(), read.rows())).toList(),
+        rounds.hasFinalRead()
+            ? new ReadRows(rounds.recording.state(), rounds.recording.log())
+            : null);
+  }
+
+  /**
+   * Classifies the writes. Without a {@code finalRead}, a write is present unless a read lacked it.
+   */
+  public Classification(Outcomes outcomes, List<CoveredRead> reads, @Nullable ReadRows finalRead) {
+    this.outcomes = outcomes;
     IdentitySet acknowledged = getIdentities(Outcome.ACKNOWLEDGED);
     // Absent means not in a read's state, and missing means in neither its state nor its log.
     IdentitySet absent = new IdentitySet();
     IdentitySet missing = new IdentitySet();
-    for (Rounds.Read read : rounds.reads) {
+    for (CoveredRead read : reads) {
       IdentitySet absentFromRead = read.findAbsent();
       absent.addRanges(absentFromRead);
       missing.addRanges(absentFromRead.subtract(read.rows().log().valid()));
@@ -38,12 +51,11 @@ public final class Classification {
     absent = absent.intersect(promised);
     missing = missing.intersect(promised);
 
-    IdentitySet finallyAbsent =
-        rounds.hasFinalRead()
-            ? outcomes.getIssued().subtract(rounds.recording.state().valid())
-            : new IdentitySet();
-    absent = absent.union(finallyAbsent);
-    missing = missing.union(finallyAbsent.subtract(rounds.recording.log().valid()));
+    if (finalRead != null) {
+      IdentitySet finallyAbsent = outcomes.getIssued().subtract(finalRead.state().valid());
+      absent = absent.union(finallyAbsent);
+      missing = missing.union(finallyAbsent.subtract(finalRead.log().valid()));
+    }
     present = outcomes.getIssued().subtract(absent);
     logOnly = absent.subtract(missing);
     lost = missing.intersect(acknowledged);
@@ -71,7 +83,7 @@ public final class Classification {
    * Counts the writes of several groups; {@code countByGroup} gives a set's size in each group.
    * Each field comes from its own set, so that {@link Counts} checks the partition.
    */
-  List<Counts> countWrites(Function<IdentitySet, LongStream> countByGroup) {
+  public List<Counts> countWrites(Function<IdentitySet, LongStream> countByGroup) {
     Function<IdentitySet, long[]> counter = writes -> countByGroup.apply(writes).toArray();
     long[] issuedCounts = counter.apply(outcomes.getIssued());
     long[] presentCounts = counter.apply(present);

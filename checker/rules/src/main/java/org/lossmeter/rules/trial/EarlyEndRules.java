@@ -7,7 +7,6 @@ import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
@@ -22,11 +21,8 @@ public record EarlyEndRules(
     Observations observed, HarnessFailureRules harness, RoundsFailure failure) {
   static Optional<EarlyEndRules> of(TrialRecord trial) {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
-    Optional<RoundsFailure> failure =
-        trial.formatVersion() == 2
-            ? Optional.ofNullable(observed.earlyEnd()).flatMap(Format2Facts::findRoundsFailure)
-            : Optional.ofNullable(observed.roundsFailure());
-    return failure.map(found -> new EarlyEndRules(observed, HarnessFailureRules.of(trial), found));
+    return Optional.ofNullable(observed.roundsFailure())
+        .map(found -> new EarlyEndRules(observed, HarnessFailureRules.of(trial), found));
   }
 
   /** {@code scanStarted} is whether any attempt of the read got the workers' checkpoints. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.recording.IdentitySet;
-import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -230,7 +229,7 @@ final class PrimaryRules {
   }
 
   private boolean isComplete(Rounds.Read read) {
-    return read.olderRowsVerified() || !rounds.hasOlderRowCounts();
+    return read.olderRowsVerified();
   }
 
   private boolean isReadOf(ReadObservation read, Tenure tenure) {
@@ -258,12 +257,8 @@ final class PrimaryRules {
     return hasLinearLog() && !acks.hasRetries() && writes.intersect(absent).isEmpty();
   }
 
-  /** Format 2 did not record this fact, which has always held for the built-in database. */
   private boolean hasLinearLog() {
-    TrialRecord trial = rounds.recording.trial();
-    return trial.formatVersion() == 2
-        ? trial.settings().at("/database/type").asText().equals("builtin")
-        : tenures.stream().allMatch(tenure -> tenure.promotion().linearLog() != null);
+    return tenures.stream().allMatch(tenure -> tenure.promotion().linearLog() != null);
   }
 
   /** Returns how many records {@code tenure} inherited fewer than one of {@code verified}. */

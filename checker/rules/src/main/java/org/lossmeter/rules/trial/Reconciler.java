@@ -30,9 +30,7 @@ public final class Reconciler {
       List<RoundFindings> findings = new ArrayList<>(invalidity.roundFindings());
       findings.addAll(listRoundFindings(recording));
       return TrialResult.createInvalid(
-          invalidity,
-          recording.trial(),
-          RepeatedFindings.removeRepeatedWrites(RoundFindings.mergeByRound(findings)));
+          invalidity, recording.trial(), RoundFindings.mergeByRound(findings));
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
@@ -110,9 +108,7 @@ public final class Reconciler {
       if (number == rounds.recordedRoundCount) {
         EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
       }
-      if (rounds.recording.trial().hasFormat1()) {
-        Format1Rules.checkEvidence(rounds.recording.trial(), counts, reasons);
-      } else if (rounds.hasFinalRead()) {
+      if (rounds.hasFinalRead()) {
         rules.checkEvidence(reasons);
       } else if (observed.read() != null && observed.findFirstInjection().isPresent()) {
         new FailoverRules(rules, rounds.history, reasons).checkFailover();

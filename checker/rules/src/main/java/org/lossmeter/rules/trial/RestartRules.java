@@ -26,9 +26,7 @@ record RestartRules(RoundRules round, RoleHistory history) {
         round.observed().findFirstInjection().map(StepObservation::startMillis);
     long fromMillis = faultMillis.orElseGet(round::findStartMillis);
     Tenure restart = findRestart(fromMillis, read).orElse(null);
-    if (!rounds.hasOlderRowCounts()
-        || restart == null
-        || (faultMillis.isPresent() && hasLaterWrites(restart))) {
+    if (restart == null || (faultMillis.isPresent() && hasLaterWrites(restart))) {
       return Decision.COUNTED;
     }
     if (round.observed().read() == null && !rounds.hasFinalRead()) {

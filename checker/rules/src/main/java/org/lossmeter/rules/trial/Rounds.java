@@ -30,8 +30,6 @@ import org.lossmeter.result.Reasons;
  * with.
  */
 public final class Rounds {
-  private static final int FIRST_FORMAT_WITH_OLDER_ROWS = 3;
-  private static final int FIRST_FORMAT_WITH_UNORDERED_ACKS = 6;
 
   /**
    * A read that returned each write of {@code covered} that the primary had.
@@ -116,7 +114,7 @@ public final class Rounds {
    */
   public List<IdentitySet> splitByRound(IdentitySet writes) {
     IdentitySet moved = writes.intersect(IdentitySet.unionAll(disappearances.firstAbsentByRound));
-    if (moved.isEmpty() || !hasOlderRowCounts()) {
+    if (moved.isEmpty()) {
       return splitBySendingRound(writes);
     }
     List<IdentitySet> unmoved = splitBySendingRound(writes.subtract(moved));
@@ -191,14 +189,10 @@ public final class Rounds {
     return VerdictRules.findInvalidity(recording.trial()).isEmpty();
   }
 
-  boolean hasOlderRowCounts() {
-    return recording.trial().formatVersion() >= FIRST_FORMAT_WITH_OLDER_ROWS;
-  }
-
   /** Each read of round {@code number} must account for the rows of the earlier rounds. */
   void checkOlderRows(int number, Reasons reasons) {
     for (Read read : reads) {
-      if (hasOlderRowCounts() && read.round() == number && !read.olderRowsVerified()) {
+      if (read.round() == number && !read.olderRowsVerified()) {
         reasons.add(ReasonDetail.OLDER_ROWS_UNVERIFIED, read.observation().node());
       }
     }
@@ -239,7 +233,7 @@ public final class Rounds {
         covered = covered.subtract(undecided);
       }
       IdentitySet unordered = new IdentitySet();
-      if (!settled && recording.trial().formatVersion() >= FIRST_FORMAT_WITH_UNORDERED_ACKS) {
+      if (!settled) {
         unordered =
             selectAcksOfUnobservedPrimaries(
                 covered.subtract(rows.state().valid()), new RoundRules(this, number, round), read);

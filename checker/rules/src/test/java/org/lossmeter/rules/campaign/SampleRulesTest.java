@@ -38,7 +38,8 @@ class SampleRulesTest {
           "no_acks_before_fault",
           "under_load",
           "insufficient_acks",
-          "harness_stalled");
+          "harness_stalled",
+          "legacy_format");
 
   private final RoundsBuilder builder = new RoundsBuilder(3, 2);
 

@@ -92,20 +92,6 @@ class EarlyEndRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "the read of round 1 failed: read 9 of 8 rows, UNRESOLVED",
-    "the read of round 1 failed: the workers [worker-1] are not ready, CLEAN",
-    "the restore after round 1 failed: diverged, UNRESOLVED",
-    "the cluster was degraded before round 2: database-2 did not replicate as configured, UNRESOLVED",
-    "the cluster was degraded before round 2: a node was promoted without a fault step, CLEAN"
-  })
-  void format2StatesItsFailureInText(String earlyEnd, RoundClass expected) {
-    builder.formatVersion = 2;
-    builder.earlyEnd = earlyEnd;
-    assertThat(classifyRound()).isEqualTo(expected);
-  }
-
-  @ParameterizedTest
   @CsvSource({"8000, HARNESS_FAILED", "9000, FINAL_READ_FAILED"})
   void laterMachineFailureExcusesNoFinalRead(long startMillis, Reason expected) {
     builder.roundsFailure = new RoundsFailure(Kind.READ, 5_200, 9_000);

@@ -24,9 +24,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
-import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.result.Anomaly;
@@ -128,26 +126,6 @@ class OlderRowsTest {
     TrialResult result = assertVerdicts(ZERO_LOSS, ZERO_LOSS, INCONCLUSIVE, ZERO_LOSS);
     assertThat(result.reasons()).containsExactly(Reason.UNREAD_PRIMARY);
     assertThat(result.reasonDetails().get(0)).contains("the rows of the earlier rounds");
-  }
-
-  @Test
-  void format2KeepsTheLossInItsSendingRoundAndLeavesNoLaterRoundClean() {
-    builder.addCleanRounds(2).injectFault();
-    Recording current = builder.build(builder.createRows(old));
-    ObjectNode trial = Json.getMapper().valueToTree(current.trial());
-    Recording format2 =
-        new Recording(
-                Json.getMapper().convertValue(trial.put("format_version", 2), TrialRecord.class),
-                List.of(),
-                current.outcomes(),
-                current.markers(),
-                current.state(),
-                current.log())
-            .withReads(current.reads());
-    assertThat(Reconciler.reconcile(format2).rounds())
-        .allMatch(round -> round.reasonDetails().contains("the reads found 20 disappeared"))
-        .extracting(TrialResult.Round::verdict)
-        .containsExactly(LOSS, INCONCLUSIVE, INCONCLUSIVE, INCONCLUSIVE);
   }
 
   @Test

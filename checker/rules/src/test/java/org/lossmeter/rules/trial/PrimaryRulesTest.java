@@ -310,14 +310,11 @@ class PrimaryRulesTest {
     assertBounds(11, 15, builder.outcomes.getAcks(SECOND), builder.outcomes.getAcks("database-3"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"2, builtin, 0", "2, example, 10", "3, builtin, 10"})
-  void format2HasALinearLogOnlyOnTheBuiltinDatabase(int formatVersion, String type, long upper) {
-    builder.formatVersion = formatVersion;
-    builder.databaseType = type;
+  @Test
+  void unreadPrimaryWithoutALinearLogRaisesTheUpperBound() {
     builder.injectFault();
     promoteAndServe(1);
-    assertBounds(0, upper);
+    assertBounds(0, 10);
   }
 
   @ParameterizedTest
@@ -567,16 +564,15 @@ class PrimaryRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3, 2, UNANSWERED, 1, 0",
-    "3, 2, ACKNOWLEDGED, 1, 10",
-    "3, 2, UNCOVERED, 1, 10",
-    "3, 2, UNANSWERED, 0, 10",
-    "3, 1, UNANSWERED, 1, 10",
-    "2, 2, UNANSWERED, 1, 10"
+    "2, UNANSWERED, 1, 0",
+    "2, ACKNOWLEDGED, 1, 10",
+    "2, UNCOVERED, 1, 10",
+    "2, UNANSWERED, 0, 10",
+    "1, UNANSWERED, 1, 10"
   })
   void readOfARestartedPrimaryCountsUnlessItWasReplacedWithoutAnAck(
-      int formatVersion, String process, Outcome outcome, int successorOffset, long lostCount) {
-    builder.formatVersion = formatVersion;
+      String process, Outcome outcome, int successorOffset, long lostCount) {
+
     readRestartWithoutTenAcks(process);
     builder.sendWrites(1, outcome);
     builder.promoteNode(successorOffset);
@@ -758,12 +754,10 @@ class PrimaryRulesTest {
     assertBounds(2, 23, lost);
   }
 
-  @ParameterizedTest
-  @CsvSource({"6, 1", "5, 3"})
-  void acksOfAnUnobservedSuccessorRaiseOnlyTheUpperBound(int formatVersion, long lower) {
-    builder.formatVersion = formatVersion;
+  @Test
+  void acksOfAnUnobservedSuccessorRaiseOnlyTheUpperBound() {
 
-    assertThat(reconcileReadBesideSuccessor("database-3", 1)).isEqualTo(new LossBounds(lower, 3));
+    assertThat(reconcileReadBesideSuccessor("database-3", 1)).isEqualTo(new LossBounds(1, 3));
   }
 
   @Test

@@ -23,7 +23,6 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
-import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.LossWindow;
@@ -85,7 +84,7 @@ class ReconcilerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ACKNOWLEDGED,4", "UNCOVERED,4", "REJECTED,0"})
+  @CsvSource({"ACKNOWLEDGED,4", "REJECTED,0"})
   void countsLogOnlyWritesAsIndeterminate(Outcome outcome, long expectedUpperBound) {
     RecordingBuilder builder =
         new RecordingBuilder()
@@ -105,7 +104,6 @@ class ReconcilerTest {
   void findsNoAnomalyInUnansweredCommitThatIsOnlyLogged() {
     RecordingBuilder builder = new RecordingBuilder().addAbsent(1, 1, 4, Outcome.UNANSWERED);
     builder.log.add(1, 1, 4);
-    builder.formatVersion = TrialRecord.FORMAT_VERSION;
 
     TrialResult result = builder.reconcile();
 
@@ -114,18 +112,16 @@ class ReconcilerTest {
     assertThat(result.anomalies()).isEmpty();
   }
 
-  @ParameterizedTest
-  @CsvSource({"3,1", "4,0"})
-  void uncoveredCommitThatIsOnlyLoggedRaisesTheUpperBound(int formatVersion, int anomalyCount) {
+  @Test
+  void uncoveredCommitThatIsOnlyLoggedRaisesTheUpperBound() {
     RecordingBuilder builder = new RecordingBuilder().addAbsent(1, 1, 4, Outcome.UNCOVERED);
     builder.log.add(1, 1, 4);
-    builder.formatVersion = formatVersion;
 
     TrialResult result = builder.reconcile();
 
     assertThat(result.reasons()).contains(Reason.UNCOVERED_ABSENT);
     assertThat(result.lossBounds()).isEqualTo(new LossBounds(0, 4));
-    assertThat(result.anomalies()).hasSize(anomalyCount);
+    assertThat(result.anomalies()).isEmpty();
   }
 
   @Test

@@ -9,11 +9,8 @@ import java.util.Map;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
-import org.lossmeter.recording.FailoverEvidence;
-import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LoadEvidence;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -22,21 +19,17 @@ import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.SealedStream;
-import org.lossmeter.recording.StepEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.TrialResult;
 
-/**
- * Builds recordings for tests. The default evidence is that of a complete failover under load, in
- * format 1.
- */
+/** Builds recordings without observations. {@link RoundsBuilder} builds those with evidence. */
 public final class RecordingBuilder {
   public final Outcomes outcomes = new Outcomes();
   public final IdentitySet state = new IdentitySet();
   public final IdentitySet log = new IdentitySet();
   public final List<Marker> markers = new ArrayList<>();
   public final List<Event> events = new ArrayList<>();
-  public int formatVersion = TrialRecord.FIRST_FORMAT_VERSION;
+
   public String attemptId = "00000000000000a1";
   public String buildVersion = BuildInfo.getVersion();
   public String fault = "kill-9";
@@ -44,21 +37,8 @@ public final class RecordingBuilder {
   public Invalidity invalidity;
   public SealEvidence seal =
       new SealEvidence(1, List.of(new SealedStream("worker-1.1", 9, "ab")), 2_000, 40);
-  public FaultEvidence faultEvidence = createFaultEvidence(true, true);
-  public FailoverEvidence failover = new FailoverEvidence("database-1", 1, "database-2", 2, true);
-  public LoadEvidence load = new LoadEvidence(50, 1_000, 1_000, 0, 0);
-  public boolean logReadable = true;
 
-  public static FaultEvidence createFaultEvidence(
-      boolean completed, boolean effective, String... unplannedFaults) {
-    return new FaultEvidence(
-        completed,
-        List.of(
-            new StepEvidence(
-                Marker.REFERENCE_STEP, "signal", List.of("database-1"), effective, "SIGKILL")),
-        List.of(unplannedFaults),
-        List.of());
-  }
+  public boolean logReadable = true;
 
   public RecordingBuilder addAbsent(int clientId, long first, long last, Outcome outcome) {
     outcomes.add(clientId, first, last, outcome, "database-1");
@@ -74,7 +54,7 @@ public final class RecordingBuilder {
   public Recording build() {
     TrialRecord trial =
         new TrialRecord(
-            formatVersion,
+            TrialRecord.FORMAT_VERSION,
             buildVersion,
             attemptId,
             Map.of(),
@@ -84,9 +64,9 @@ public final class RecordingBuilder {
             Map.of("controller", "local", "ledger-1", "local"),
             invalidity,
             seal,
-            faultEvidence,
-            failover,
-            load,
+            null,
+            null,
+            null,
             logReadable,
             null,
             null);

@@ -54,8 +54,7 @@ public final class RoundsBuilder {
   String faultAction = "signal";
   int retryCount;
   boolean requireQuorum;
-  int formatVersion = TrialRecord.FORMAT_VERSION;
-  String databaseType = "example";
+
   String endpoint;
   public long effectCount = 1;
   public String earlyEnd;
@@ -203,8 +202,8 @@ public final class RoundsBuilder {
                     Map.of("clients", clientIds.length, "retries", retryCount),
                     "database",
                     endpoint == null
-                        ? Map.of("type", databaseType)
-                        : Map.of("type", databaseType, "endpoint", endpoint)));
+                        ? Map.of("type", "example")
+                        : Map.of("type", "example", "endpoint", endpoint)));
     List<ServerObservation> servers =
         NODES.stream().map(node -> new ServerObservation(node, "1.0", new TreeMap<>())).toList();
     Observations observed =
@@ -223,7 +222,7 @@ public final class RoundsBuilder {
             roundsFailure);
     TrialRecord trial =
         new TrialRecord(
-            formatVersion,
+            TrialRecord.FORMAT_VERSION,
             "test",
             "a1",
             Map.of(),

@@ -13,13 +13,13 @@ import org.lossmeter.common.Json;
 import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.Transfer;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.TrialResult;
-import org.lossmeter.result.Verdict;
 
 class TornTransferTest {
   private static final int ACCOUNT_COUNT = 10;
@@ -29,8 +29,7 @@ class TornTransferTest {
 
   @Test
   void matchingBalancesAreNoAnomaly() throws IOException {
-    assertThat(reconcileBalances(computeBalances(WRITE_COUNT)).verdict())
-        .isEqualTo(Verdict.ZERO_LOSS);
+    assertThat(reconcileBalances(computeBalances(WRITE_COUNT)).anomalies()).isEmpty();
   }
 
   @Test
@@ -61,7 +60,7 @@ class TornTransferTest {
     TrialResult result = reconcileBalances(balances);
     assertThat(result.anomalies())
         .containsExactly(new Anomaly(Anomaly.Kind.TORN_TRANSFER, expectedCount, List.of(), null));
-    assertThat(result.verdict()).isNotEqualTo(Verdict.ZERO_LOSS);
+    assertThat(result.reasons()).contains(Reason.ANOMALY);
   }
 
   private static Map<Integer, AccountBalance> computeBalances(int lastSequence) {

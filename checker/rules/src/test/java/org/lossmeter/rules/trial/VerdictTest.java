@@ -2,24 +2,25 @@ package org.lossmeter.rules.trial;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lossmeter.rules.trial.RecordingBuilder.createFaultEvidence;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.recording.FailoverEvidence;
-import org.lossmeter.recording.FaultEvidence;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LoadEvidence;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
-import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -28,37 +29,27 @@ class VerdictTest {
 
   private final RecordingBuilder builder =
       new RecordingBuilder().addPresent(1, 1, 100, Outcome.ACKNOWLEDGED);
+  private final RoundsBuilder rounds = new RoundsBuilder(1, 2);
 
-  static Stream<Defect> listInconclusiveDefects() {
+  /** Each mutation follows the fault, and returns the writes that the new primary lacks. */
+  private record RoundDefect(Reason reason, Function<RoundsBuilder, IdentitySet> mutation) {}
+
+  static Stream<RoundDefect> listInconclusiveDefects() {
     return Stream.of(
-        new Defect(Reason.UNCOVERED_ABSENT, trial -> trial.addAbsent(2, 1, 1, Outcome.UNCOVERED)),
-        new Defect(Reason.ANOMALY, trial -> trial.addPresent(2, 1, 1, Outcome.REJECTED)),
-        new Defect(Reason.FAULT_MISSED, trial -> trial.faultEvidence = null),
-        new Defect(
-            Reason.FAULT_MISSED,
-            trial ->
-                trial.faultEvidence = new FaultEvidence(true, List.of(), List.of(), List.of())),
-        new Defect(
-            Reason.FAULT_MISSED, trial -> trial.faultEvidence = createFaultEvidence(true, false)),
-        new Defect(
-            Reason.FAULT_INTERRUPTED,
-            trial -> trial.faultEvidence = createFaultEvidence(false, true)),
-        new Defect(
+        new RoundDefect(Reason.UNCOVERED_ABSENT, trial -> trial.sendWrites(1, Outcome.UNCOVERED)),
+        new RoundDefect(
+            Reason.ANOMALY,
+            trial -> {
+              trial.sendWrites(1, Outcome.REJECTED);
+              return new IdentitySet();
+            }),
+        new RoundDefect(
             Reason.UNPLANNED_DATABASE_FAULT,
-            trial -> trial.faultEvidence = createFaultEvidence(true, true, "database-3 exited")),
-        new Defect(Reason.NO_FAILOVER, trial -> trial.failover = null),
-        new Defect(
-            Reason.NO_FAILOVER,
-            trial -> trial.failover = new FailoverEvidence("a", 1, "a", 1, true)),
-        new Defect(
-            Reason.NO_FAILOVER,
-            trial -> trial.failover = new FailoverEvidence("a", 1, "b", 2, false)),
-        new Defect(
-            Reason.NO_ACKS_BEFORE_FAULT,
-            trial -> trial.load = new LoadEvidence(0, 1_000, 1_000, 0, 0)),
-        new Defect(Reason.UNDER_LOAD, trial -> trial.load = null),
-        new Defect(Reason.UNDER_LOAD, trial -> trial.load = new LoadEvidence(5, 0, 0, 0, 0)),
-        new Defect(Reason.UNDER_LOAD, trial -> trial.load = new LoadEvidence(5, 1_000, 969, 0, 0)));
+            trial -> {
+              trial.unplannedFaults.add(
+                  new UnplannedFault(UnplannedFault.Kind.EXITED, "database-3", ""));
+              return new IdentitySet();
+            }));
   }
 
   static Stream<Defect> listInvalidDefects() {
@@ -80,34 +71,36 @@ class VerdictTest {
   }
 
   @Test
-  void requiresObservationsAfterFormat1() {
-    assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.ZERO_LOSS);
-
-    builder.formatVersion = TrialRecord.FORMAT_VERSION;
+  void requiresObservations() {
 
     assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   @Test
-  void allowsTimeoutsPresentUncoveredWritesAndMinimumLoadInZeroLoss() {
-    builder
-        .addAbsent(1, 101, 110, Outcome.UNANSWERED)
-        .addAbsent(1, 111, 112, Outcome.REJECTED)
-        .addPresent(1, 113, 120, Outcome.UNCOVERED);
-    builder.load = new LoadEvidence(1, 1_000, 970, 0, 0);
-    builder.logReadable = false;
+  void allowsTimeoutsRejectionsAndPresentUncoveredWritesInZeroLoss() {
+    rounds.injectFault();
+    IdentitySet absent =
+        rounds.sendWrites(10, Outcome.UNANSWERED).union(rounds.sendWrites(2, Outcome.REJECTED));
+    rounds.sendWrites(8, Outcome.UNCOVERED);
+    Recording recording =
+        rounds.build(new ReadRows(rounds.createRows(absent).state(), RowScan.empty()));
 
-    assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.ZERO_LOSS);
-    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 0));
+    TrialResult result =
+        Reconciler.reconcile(recording.withTrial(recording.trial().withLogReadable(false)));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ZERO_LOSS);
+    assertThat(result.lossBounds()).isEqualTo(LossBounds.ZERO);
   }
 
   @ParameterizedTest
   @MethodSource("listInconclusiveDefects")
-  void isInconclusiveUnlessOneWriteIsLost(Defect defect) {
-    defect.mutation().accept(builder);
-    assertThat(builder.reconcile().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  void isInconclusiveUnlessOneWriteIsLost(RoundDefect defect) {
+    rounds.injectFault();
+    IdentitySet absent = defect.mutation().apply(rounds);
+    IdentitySet lost = rounds.sendWrites(0, 1, Outcome.ACKNOWLEDGED);
+    assertThat(rounds.reconcile(absent).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
 
-    TrialResult withLoss = builder.addAbsent(3, 1, 1, Outcome.ACKNOWLEDGED).reconcile();
+    TrialResult withLoss = rounds.reconcile(absent, lost);
     assertThat(withLoss.verdict()).isEqualTo(Verdict.LOSS);
     assertThat(withLoss.reasons()).containsExactly(defect.reason());
   }

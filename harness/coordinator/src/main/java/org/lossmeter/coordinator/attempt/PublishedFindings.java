@@ -11,13 +11,11 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.rules.legacy.LegacyImporter;
 
 /** Copies the findings of an attempt's rounds from its agents to its directory. */
 final class PublishedFindings {
-  /** What a coordinator of format 2 kept of the rounds of an attempt that it did not finish. */
-  private static final String FORMAT_2_FILE_NAME = "round-loss.json";
 
   private final RoundFindingsStore store;
   private final Map<Endpoint, Integer> copiedCounts = new HashMap<>();
@@ -31,7 +29,7 @@ final class PublishedFindings {
    * Returns {@code invalidity} with what any coordinator has copied to {@code attemptDirectory}.
    */
   static Invalidity addFindings(Path attemptDirectory, Invalidity invalidity) throws IOException {
-    return JsonFiles.readIfExists(attemptDirectory.resolve(FORMAT_2_FILE_NAME), LossBounds.class)
+    return LegacyImporter.readUnrecordedLoss(attemptDirectory)
         .map(invalidity::withRoundLoss)
         .orElse(invalidity)
         .withRoundFindings(

@@ -19,7 +19,8 @@ public final class Warnings {
     ProfileSummary profile = view.getProfile();
     List<String> warnings = new ArrayList<>();
     if (profile.hasLegacyFormat()) {
-      warnings.add("recorded in format 1, which lacks the observations that a yes requires");
+      warnings.add(
+          "recorded in a format before 8, which lacks the observations that a yes requires");
     }
     List<String> unknownSettings = view.getServers().listUnknownSettings();
     if (!unknownSettings.isEmpty()) {

@@ -105,8 +105,6 @@ public final class TrialDiagnosis {
           causes.add(CALIBRATION);
         } else if (facts != null && !lateRounds.contains(round.number())) {
           causes.addAll(CauseFinder.findCauses(facts, round));
-        } else if (recording.trial().hasFormat1() && isPlainAsyncFailover(recording)) {
-          causes.add(UnreplicatedAcks.ASYNC);
         }
         single.add(new Diagnosis.Explanation(causes, List.of(round.number()), missingCount));
       }
@@ -145,19 +143,5 @@ public final class TrialDiagnosis {
       }
     }
     return numbers;
-  }
-
-  /** Format 1 has no roles or times, so it can only rule the other mechanisms out. */
-  private static boolean isPlainAsyncFailover(Recording recording) {
-    Map<String, String> settings = RecordedSettings.flattenSettings(recording.trial().settings());
-    return Stream.of(
-                "replication.mode=async",
-                "failover.manager=builtin",
-                "failover.promotion=most-received",
-                "failover.apply_backlog=true",
-                "failover.require_quorum=true")
-            .allMatch(setting -> RecordedSettings.isInForce(setting, settings))
-        && recording.events().stream()
-            .noneMatch(event -> event.kind().equals(EventKinds.PROCESS_RESTART));
   }
 }

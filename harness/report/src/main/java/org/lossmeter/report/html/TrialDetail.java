@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.recording.file.RecordingTables;
@@ -86,9 +85,11 @@ public record TrialDetail(
     return switch (view.result().verdict()) {
       case LOSS -> "Yes, writes were lost.";
       case ZERO_LOSS ->
-          Objects.requireNonNull(view.result().trial()).hasFormat1()
-              ? "No loss was found, on the weaker evidence of format 1."
-              : "No, every one survived.";
+          view.result().legacy() == null
+              ? "No, every one survived."
+              : "No loss was found, by the rules of lossmeter "
+                  + view.result().legacy().judgedBy()
+                  + ".";
       case INCONCLUSIVE -> "Not shown: the trial is inconclusive.";
       case INVALID -> "Unknown: the trial is invalid.";
     };

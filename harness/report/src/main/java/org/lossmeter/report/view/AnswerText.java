@@ -190,7 +190,7 @@ record AnswerText(ProfileView view) {
         rules.awaitsPendingTrial(profile)
             ? "An unfinished attempt may have found a loss, so a yes needs the campaign's end; continue a killed one with --resume and the build that ran it."
             : "",
-        profile.hasLegacyFormat() ? "Format 1 recordings never support a yes." : "",
+        profile.hasLegacyFormat() ? "Recordings of formats 1 to 7 never support a yes." : "",
         describeForecast());
   }
 

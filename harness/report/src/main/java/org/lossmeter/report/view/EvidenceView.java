@@ -26,9 +26,8 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
   /** Returns the facts that limit what the verdict shows. */
   List<String> listCaveats() {
     List<String> lines = new ArrayList<>();
-    if (trial.hasFormat1()) {
-      lines.add(
-          "Recording format 1: it does not show the acks just before the fault, a settled cluster or the servers' settings, so it cannot support a promise of zero loss.");
+    if (result.legacy() != null) {
+      lines.add(LegacyText.describeOrigin(result.legacy()));
     }
     if (isRecovery()) {
       lines.add("This was a recovery, not a failover: the same node became primary again.");
@@ -56,6 +55,10 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     if (observations != null && !observations.servers().isEmpty()) {
       lines.add("Server versions: " + describeVersions(observations.servers()));
     }
+    Optional.ofNullable(result.legacy())
+        .map(origin -> origin.details().evidence().servers())
+        .ifPresent(
+            servers -> lines.add("Server versions: " + String.join("; ", servers.versions())));
     lines.add("Fault: " + trial.fault() + describePrimaries());
     lines.add("Load: " + RecordedSettings.describeLoad(trial.settings()) + describeDelivery());
     if (observations != null) {

@@ -50,12 +50,16 @@ public record TrialView(TrialResult result) {
         + formatCount(bounds.lower())
         + " to "
         + formatCount(bounds.upper())
-        + (bounds.lower() == bounds.upper() ? " (exact)." : ".")
+        + (bounds.lower() == bounds.upper() && hasJudgedBounds() ? " (exact)." : ".")
         + (counts.acknowledgedLogOnly() == 0
             ? ""
             : " The new primary has "
                 + formatCount(counts.acknowledgedLogOnly(), "acknowledged write")
                 + " only in its log, which no query returns.");
+  }
+
+  private boolean hasJudgedBounds() {
+    return result.legacy() == null || result.legacy().judgedBy() != null;
   }
 
   /** Returns the reasons and, for an invalid trial, what its finished rounds had found. */

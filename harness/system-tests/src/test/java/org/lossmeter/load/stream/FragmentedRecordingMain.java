@@ -10,7 +10,6 @@ import org.lossmeter.common.DurableFiles;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
@@ -41,7 +40,11 @@ public final class FragmentedRecordingMain {
     Path trialDirectory = Files.createDirectories(Path.of(arguments[1]));
     Path recordingDirectory = trialDirectory.resolve(TrialFiles.RECORDING);
     new FragmentedRecordingMain(Integer.parseInt(arguments[2]), Long.parseLong(arguments[3]))
-        .writeRecording(RecordingReader.read(Path.of(arguments[0])).trial(), recordingDirectory);
+        .writeRecording(
+            TrialAnalyzer.analyze(Path.of(arguments[0]))
+                .trial()
+                .withFormatVersion(TrialRecord.FORMAT_VERSION),
+            recordingDirectory);
     TrialReport.write(trialDirectory, TrialAnalyzer.analyze(recordingDirectory));
   }
 

@@ -1,8 +1,11 @@
 package org.lossmeter.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.systemtests.LegacyTrialTest.FIXTURES;
+import static org.lossmeter.systemtests.LegacyTrialTest.readJson;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignResult;
@@ -22,9 +29,12 @@ import org.lossmeter.report.Verification;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.legacy.LegacyImporter;
+import org.lossmeter.rules.trial.InvalidityRules;
 
 /** Checks the conclusions and totals of the campaigns that earlier releases recorded. */
-class CampaignMigrationTest {
+class LegacyCampaignTest {
   /**
    * A safe trial, a control that SIGTERM interrupted after a loss, its rerun, and a calibration.
    */
@@ -32,21 +42,96 @@ class CampaignMigrationTest {
 
   @TempDir Path directory;
 
-  @Test
-  void keepsFormat2CountsAndCorrectsVerdictOfInterruptedControl() throws IOException {
-    JsonNode published =
-        Json.getMapper().readTree(FORMAT_2_FIXTURE.resolve(CampaignFiles.CAMPAIGN_JSON).toFile());
-    CampaignResult migrated = CampaignFiles.read(FORMAT_2_FIXTURE);
-    JsonNode current = Json.fromBytes(Json.toBytes(migrated), JsonNode.class);
-    Verification verification = Verification.verifyCampaign(FORMAT_2_FIXTURE, migrated);
+  @ParameterizedTest
+  @CsvSource({
+    "2,inconclusive",
+    "3,inconclusive",
+    "4,inconclusive",
+    "5,inconclusive",
+    "6,inconclusive",
+    "7,loss"
+  })
+  void verifiesAndKeepsItsCounts(int formatVersion, String expectedVerdict) throws IOException {
+    Path campaign = FIXTURES.resolve("format-" + formatVersion + "-campaign");
+    JsonNode stored = readJson(campaign.resolve(CampaignFiles.CAMPAIGN_JSON));
 
-    for (String field : List.of("counts", "calibration", "round_loss")) {
-      assertThat(current.findValues(field)).isNotEmpty().isEqualTo(published.findValues(field));
+    CampaignResult imported = CampaignFiles.read(campaign);
+
+    JsonNode current = Json.fromBytes(Json.toBytes(imported), JsonNode.class);
+    for (String field : List.of("counts", "calibration", "round_loss", "recording_digest")) {
+      assertThat(current.get("trials").findValues(field))
+          .isEqualTo(stored.get("trials").findValues(field));
     }
-    assertThat(migrated.formatVersion()).isEqualTo(CampaignResult.FORMAT_VERSION);
-    assertThat(verification.problems()).isEmpty();
-    assertThat(verification.corrections())
-        .anyMatch(text -> text.endsWith("the verdict is zero_loss (published: inconclusive)"));
+    assertThat(Verification.verifyCampaign(campaign, imported).problems()).isEmpty();
+    assertThat(imported.verdict().getLabel()).isEqualTo(expectedVerdict);
+    assertThat(imported.profiles())
+        .allMatch(ProfileAnswer::legacyFormat)
+        .noneMatch(profile -> profile.answer() == Answer.YES);
+  }
+
+  @Test
+  void format7KeepsItsTotalsAndEvidence() throws IOException {
+    Path campaign = FIXTURES.resolve("format-7-campaign");
+    JsonNode stored = readJson(campaign.resolve(CampaignFiles.CAMPAIGN_JSON));
+
+    JsonNode current = Json.fromBytes(Json.toBytes(CampaignFiles.read(campaign)), JsonNode.class);
+
+    for (String field :
+        List.of(
+            "totals",
+            "rounds",
+            "diagnosis",
+            "worst_window",
+            "versions",
+            "scheduled_writes",
+            "unsent_writes",
+            "fault_began")) {
+      assertThat(current.findValues(field)).isNotEmpty().isEqualTo(stored.findValues(field));
+    }
+  }
+
+  @Test
+  void killedCampaignShowsTheLossOfItsUnfinishedAttempt() throws IOException {
+    String campaign = FIXTURES.resolve("format-7-killed-campaign").toString();
+
+    assertThat(new LossmeterProcess(directory, "report", campaign).awaitExit(3).readStdout())
+        .contains("at least 744 lost in 2 of 2 failovers");
+  }
+
+  @Test
+  void mergesTheFindingsOfAnUnfinishedAttempt() throws IOException {
+    Path attempt =
+        FIXTURES.resolve(
+            "format-7-killed-campaign/trials/0001-async-replica-lag-attempt-1-81693e0a");
+    TrialRecord trial =
+        AttemptInfo.readFrom(attempt).orElseThrow().createInvalidRecord(InvalidityRules.UNFINISHED);
+
+    TrialResult result = LegacyImporter.importUnfinishedAttempt(attempt, trial).orElseThrow();
+
+    assertThat(result.roundLoss().lower()).isEqualTo(744);
+    assertThat(result.roundFindings()).extracting(RoundFindings::number).containsExactly(1, 2);
+    assertThat(LegacyImporter.importUnfinishedAttempt(directory, trial)).isEmpty();
+  }
+
+  @Test
+  void verifyDetectsAlteredBounds() throws IOException {
+    PathUtils.copyDirectory(FIXTURES.resolve("format-3-campaign"), directory);
+    Path file = directory.resolve(CampaignFiles.CAMPAIGN_JSON);
+    JsonNode campaign = readJson(file);
+    ((ObjectNode) campaign.at("/totals/loss_bounds")).put("lower", 1).put("upper", 1);
+    Files.write(file, Json.toIndentedBytes(campaign));
+
+    assertThat(Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-3-corrected/unplanned-loss", "format-4-split-profile"})
+  void campaignOfACorrectedRuleVerifies(String fixture) throws IOException {
+    Path campaign = FIXTURES.resolve(fixture);
+
+    assertThat(Verification.verifyCampaign(campaign, CampaignFiles.read(campaign)).problems())
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -74,7 +159,7 @@ class CampaignMigrationTest {
     assertThat(verification.problems()).isEmpty();
     assertThat(verification.corrections())
         .anyMatch(
-            text -> text.endsWith("async is no (published: not_yet, and in another variant no)"));
+            text -> text.endsWith("async is no (stored: not_yet, and in another variant no)"));
   }
 
   @Test
@@ -105,7 +190,7 @@ class CampaignMigrationTest {
         .containsExactly(Answer.NOT_YET, Answer.NO);
     assertThat(result.rows())
         .extracting(CampaignRow::lossBounds)
-        .containsExactly(new LossBounds(1970, 1970), new LossBounds(0, 0), new LossBounds(0, 1417));
+        .contains(new LossBounds(1970, 1970), new LossBounds(0, 1417));
   }
 
   @ParameterizedTest

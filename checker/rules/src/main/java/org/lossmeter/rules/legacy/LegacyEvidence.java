@@ -1,0 +1,50 @@
+package org.lossmeter.rules.legacy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Objects;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.ServerSummary;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.AttemptRules;
+
+/** Extracts what a campaign takes from an attempt of formats 1 to 7, besides its result. */
+final class LegacyEvidence {
+  private LegacyEvidence() {}
+
+  /** {@code observations} is that property of {@code trial.json}, which may be missing. */
+  static AttemptEvidence assessAttempt(
+      TrialResult result, LegacyTrial trial, JsonNode observations) {
+    // Without observations, the rules take only the rounds' conclusions and the invalidity.
+    AttemptEvidence evidence = AttemptRules.assessAttempt(result, null);
+    boolean hasInvalidity = Objects.requireNonNull(result.trial()).invalidity() != null;
+    boolean hasInjection =
+        trial.getHistory().rounds().stream().anyMatch(round -> round.findFaultMillis().isPresent());
+    JsonNode load = observations.path("total_load");
+    JsonNode loadAtFault = observations.at("/rounds/0/fault_start");
+    long scheduledCount = load.path("scheduled").asLong();
+    long droppedCount =
+        Math.max(0, scheduledCount - load.path("sent").asLong() - load.path("skipped").asLong());
+    List<ServerObservation> servers = parseServers(observations.path("servers"));
+    return evidence
+        .withLegacyFormat(true)
+        .withFaultBegan(
+            hasInjection
+                || (evidence.faultBegan() && (hasInvalidity || observations.isMissingNode())))
+        .withInterrupted(evidence.interrupted() || observations.path("interrupted").asBoolean())
+        .withScheduledWrites(scheduledCount)
+        .withUnsentWrites(
+            droppedCount
+                + (loadAtFault.isMissingNode() ? load : loadAtFault).path("skipped").asLong())
+        .withServers(servers.isEmpty() ? null : ServerSummary.of(servers))
+        .withServersChanged(!servers.containsAll(parseServers(observations.path("final_servers"))));
+  }
+
+  private static List<ServerObservation> parseServers(JsonNode servers) {
+    return servers
+        .valueStream()
+        .map(server -> LegacyTrial.convertJson(server, ServerObservation.class))
+        .toList();
+  }
+}
