@@ -113,11 +113,11 @@ public interface AgentApi {
   CompletableFuture<List<String>> retainData(
       long generation, String attemptId, Set<String> processes);
 
-  /** Durably merges {@code marker} into the agent's copy for its campaign. */
-  CompletableFuture<Void> storeCampaignMarker(long generation, CampaignMarker marker);
+  /** Durably merges {@code manifest} into the agent's copy for its campaign. */
+  CompletableFuture<Void> storeCampaignManifest(long generation, CampaignManifest manifest);
 
-  /** Returns the markers of the campaigns with {@code planDigest}. */
-  CompletableFuture<List<CampaignMarker>> listCampaignMarkers(String planDigest);
+  /** Returns the manifests of the campaigns with {@code planDigest}. */
+  CompletableFuture<List<CampaignManifest>> listCampaignManifests(String planDigest);
 
   /** Returns the stopped attempts, newest first. */
   CompletableFuture<List<KeptData>> listKeptData();

@@ -29,8 +29,8 @@ import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
-import org.lossmeter.control.CampaignMarker;
-import org.lossmeter.control.CampaignMarkerStore;
+import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.control.CampaignManifestStore;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
@@ -53,7 +53,7 @@ public final class AgentService implements AgentApi {
   private final AgentOptions options;
   private final AttemptRegistry attempts;
   private final Path generationFile;
-  private final CampaignMarkerStore campaignMarkers;
+  private final CampaignManifestStore campaignManifests;
   private final ClaimTracker claims = new ClaimTracker();
   private final LeaseHolderStore leaseHolders;
   private final LeaseHolderStore cleanupHolders;
@@ -62,7 +62,7 @@ public final class AgentService implements AgentApi {
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
-    campaignMarkers = new CampaignMarkerStore(options.dataDirectory());
+    campaignManifests = new CampaignManifestStore(options.dataDirectory());
     leaseHolders = new LeaseHolderStore(options.dataDirectory().resolve("lease-holders.json"));
     cleanupHolders = new LeaseHolderStore(options.dataDirectory().resolve("cleanup-holders.json"));
     generationFile = options.dataDirectory().resolve("generation.json");
@@ -278,20 +278,20 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> storeCampaignMarker(long generation, CampaignMarker marker) {
+  public CompletableFuture<Void> storeCampaignManifest(long generation, CampaignManifest manifest) {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          campaignMarkers.mergeMarker(marker);
-          if (marker.status() != CampaignMarker.Status.OPEN) {
-            endEarlierCampaigns(marker);
+          campaignManifests.mergeManifest(manifest);
+          if (manifest.status() != CampaignManifest.Status.OPEN) {
+            endEarlierCampaigns(manifest);
           }
         });
   }
 
   @Override
-  public CompletableFuture<List<CampaignMarker>> listCampaignMarkers(String planDigest) {
-    return callAsync(() -> campaignMarkers.listMarkers(planDigest));
+  public CompletableFuture<List<CampaignManifest>> listCampaignManifests(String planDigest) {
+    return callAsync(() -> campaignManifests.listManifests(planDigest));
   }
 
   @Override
@@ -477,11 +477,11 @@ public final class AgentService implements AgentApi {
   }
 
   /** Deletes the copies of the campaigns that {@code latest} supersedes. */
-  private void endEarlierCampaigns(CampaignMarker latest) throws IOException {
-    for (CampaignMarker marker : campaignMarkers.listAllMarkers()) {
-      if (marker.isSupersededBy(latest)) {
-        campaignMarkers.mergeMarker(marker.markEnded());
-        for (String attemptId : marker.collectedAttemptIds()) {
+  private void endEarlierCampaigns(CampaignManifest latest) throws IOException {
+    for (CampaignManifest manifest : campaignManifests.listAllManifests()) {
+      if (manifest.isSupersededBy(latest)) {
+        campaignManifests.mergeManifest(manifest.markEnded());
+        for (String attemptId : manifest.collectedAttemptIds()) {
           attempts.deleteAttempt(attemptId);
         }
       }

@@ -9,7 +9,7 @@ import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Event;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
@@ -81,16 +81,16 @@ public record AttemptDirectory(Path path) {
   }
 
   /**
-   * Returns the {@link CampaignMarker.Finding#revision} of the recording behind {@code summary}.
+   * Returns the {@link CampaignManifest.Finding#revision} of the recording behind {@code summary}.
    */
   public long readRevision(AttemptSummary summary) throws IOException {
     if (summary.counts() != null || hasCommittedRecording()) {
-      return CampaignMarker.Finding.FINAL_REVISION;
+      return CampaignManifest.Finding.FINAL_REVISION;
     }
     return readFindingsRevision();
   }
 
-  /** Returns the {@link CampaignMarker.Finding#revision} of {@code round-findings}. */
+  /** Returns the {@link CampaignManifest.Finding#revision} of {@code round-findings}. */
   public long readFindingsRevision() throws IOException {
     return sumRevisions(
         PublishedFindings.addFindings(path, InvalidityRules.UNFINISHED).roundFindings());

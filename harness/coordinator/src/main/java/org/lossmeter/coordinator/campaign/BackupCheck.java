@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.report.AttemptReader;
@@ -27,10 +27,10 @@ public final class BackupCheck {
       throws IOException {
     KnownFindings known = new KnownFindings();
     for (String campaignId : TrialSummary.listCampaignIds(trials)) {
-      StateDirectory.findMarker(campaignId)
-          .ifPresent(marker -> marker.findings().forEach(known::addFinding));
+      StateDirectory.findManifest(campaignId)
+          .ifPresent(manifest -> manifest.findings().forEach(known::addFinding));
     }
-    Map<String, CampaignMarker.Finding> omitted =
+    Map<String, CampaignManifest.Finding> omitted =
         known.listOmitted(TrialSummary.listAttempts(trials));
     for (Path campaignDirectory : campaignDirectories) {
       if (!omitted.isEmpty()) {
@@ -50,9 +50,9 @@ public final class BackupCheck {
     return problems;
   }
 
-  /** A running campaign's files, and a killed one's, may be newer than its result or marker. */
+  /** A running campaign's files, and a killed one's, may be newer than its result or manifest. */
   private static void removeStoredFindings(
-      Path campaignDirectory, KnownFindings known, Map<String, CampaignMarker.Finding> omitted)
+      Path campaignDirectory, KnownFindings known, Map<String, CampaignManifest.Finding> omitted)
       throws IOException {
     for (Path directory : AttemptKey.listDirectories(campaignDirectory)) {
       AttemptInfo info = AttemptInfo.readFrom(directory).orElse(null);

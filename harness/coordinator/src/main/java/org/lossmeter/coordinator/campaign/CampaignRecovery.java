@@ -21,7 +21,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptListing;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptAgents;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
@@ -51,14 +51,17 @@ final class CampaignRecovery {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final RunningAttempts running;
-  private final CampaignMarkers markers;
+  private final CampaignManifests manifests;
   private final UnobservedAttempts unobserved;
   private final Set<String> refetchedAttemptIds = new HashSet<>();
   private final Set<AttemptKey> readoptedKeys = new HashSet<>();
 
   CampaignRecovery(
-      CampaignContext context, TrialQueue queue, RunningAttempts running, CampaignMarkers markers) {
-    this.markers = markers;
+      CampaignContext context,
+      TrialQueue queue,
+      RunningAttempts running,
+      CampaignManifests manifests) {
+    this.manifests = manifests;
     this.context = context;
     this.queue = queue;
     this.running = running;
@@ -91,12 +94,12 @@ final class CampaignRecovery {
         ResumeCheck.readAttempts(context.directory(), context.identity());
     infos.forEach(
         (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
-    Optional<CampaignMarker> marker = markers.loadMarker();
-    if (marker.isPresent()) {
-      restoreOpenAttempts(marker.get(), published, infos);
+    Optional<CampaignManifest> manifest = manifests.loadManifest();
+    if (manifest.isPresent()) {
+      restoreOpenAttempts(manifest.get(), published, infos);
       queue.setUnlistedAgents(
-          markers.hasLocalCopyOf(marker.get())
-              ? marker.get().unlistedAgents()
+          manifests.hasLocalCopyOf(manifest.get())
+              ? manifest.get().unlistedAgents()
               : context.getFleet().listAgents());
     } else if (!stored.isEmpty()) {
       queue.setUnlistedAgents(context.getFleet().listAgents());
@@ -106,7 +109,7 @@ final class CampaignRecovery {
     DurableFiles.sync(context.directory());
     for (AttemptInfo info : infos.values()) {
       unobserved.addAttempt(info);
-      markers.addOpenAttempt(info);
+      manifests.addOpenAttempt(info);
     }
     infos
         .entrySet()
@@ -120,10 +123,10 @@ final class CampaignRecovery {
       context.retention().restoreDecision(attempts.get(index).getKey());
       running.recordResult(AttemptKey.of(attempts.get(index).getValue()), summaries.get(index));
     }
-    Map<String, CampaignMarker.Finding> unavailable = queue.listOmittedFindings();
+    Map<String, CampaignManifest.Finding> unavailable = queue.listOmittedFindings();
     stored.keySet().forEach(key -> unavailable.remove(key.attemptId()));
     ResumeCheck.requireNoneOmitted(unavailable);
-    marker.ifPresent(
+    manifest.ifPresent(
         previous ->
             new IdentityLink(Path.of(previous.outputDirectory()), context.identity()).deleteLink());
     adoptUncollected(stored);
@@ -135,7 +138,7 @@ final class CampaignRecovery {
    * Returns whether any attempt was adopted.
    */
   boolean adoptLateAttempts() throws IOException {
-    markers.loadMarker();
+    manifests.loadManifest();
     Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
     Set<AttemptKey> unfinished =
         adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
@@ -185,17 +188,17 @@ final class CampaignRecovery {
   }
 
   /**
-   * Gives each open attempt of {@code marker} a directory and an entry in {@code infos}. The
+   * Gives each open attempt of {@code manifest} a directory and an entry in {@code infos}. The
    * operator has discarded one that is {@code published} and has no directory.
    */
   private void restoreOpenAttempts(
-      CampaignMarker marker, List<TrialSummary> published, Map<Path, AttemptInfo> infos)
+      CampaignManifest manifest, List<TrialSummary> published, Map<Path, AttemptInfo> infos)
       throws IOException {
     Set<String> publishedIds =
         TrialSummary.listAttempts(published).stream()
             .map(AttemptSummary::attemptId)
             .collect(Collectors.toSet());
-    for (CampaignMarker.OpenAttempt attempt : marker.openAttempts()) {
+    for (CampaignManifest.OpenAttempt attempt : manifest.openAttempts()) {
       CampaignTrial trial = queue.getTrial(attempt.trialId());
       AttemptInfo info =
           new AttemptInfo(
@@ -291,7 +294,7 @@ final class CampaignRecovery {
       } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
         AttemptInfo info = AttemptInfo.of(entry.getValue().plan());
         unobserved.addAttempt(info);
-        markers.addOpenAttempt(info);
+        manifests.addOpenAttempt(info);
         running.adoptAttempt(entry.getValue());
       }
     }

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
@@ -30,7 +30,7 @@ public final class CampaignScheduler {
   private final ConcurrencyLimit concurrency;
   private final TrialQueue queue;
   private final RunningAttempts running;
-  private final CampaignMarkers markers;
+  private final CampaignManifests manifests;
   private final CampaignRecovery recovery;
   private final ProgressPublisher publisher;
   private final TrialShapes shapes = new TrialShapes();
@@ -42,9 +42,9 @@ public final class CampaignScheduler {
     this.concurrency = new ConcurrencyLimit(limits.maxParallel());
     this.queue = new TrialQueue(plan);
     this.running = new RunningAttempts(context, queue);
-    this.markers = new CampaignMarkers(context, queue, limits.deadline());
-    this.recovery = new CampaignRecovery(context, queue, running, markers);
-    this.publisher = new ProgressPublisher(context, queue, running, markers);
+    this.manifests = new CampaignManifests(context, queue, limits.deadline());
+    this.recovery = new CampaignRecovery(context, queue, running, manifests);
+    this.publisher = new ProgressPublisher(context, queue, running, manifests);
   }
 
   /** Blocks until the campaign ends and its reports are written. */
@@ -55,7 +55,7 @@ public final class CampaignScheduler {
         new IdentityLink(context.directory().toRealPath(), context.identity()).createLink();
       }
       do {
-        markers.publishMarker(CampaignMarker.Status.OPEN);
+        manifests.publishManifest(CampaignManifest.Status.OPEN);
         publisher.publishResult();
         drainQueue();
       } while (recovery.adoptLateAttempts());
@@ -63,32 +63,32 @@ public final class CampaignScheduler {
     context.getFleet().requireControl();
     context.getFleet().getClusterLeases().finishRun();
     CampaignResult result = publisher.publishFinalResult();
-    CampaignMarker.Status status = decideStatus();
-    if (status == CampaignMarker.Status.DEADLINE_REACHED && !context.getFleet().isLocal()) {
-      markers.setCollectedAttemptIds(recovery.listDeletableAttemptIds());
+    CampaignManifest.Status status = decideStatus();
+    if (status == CampaignManifest.Status.DEADLINE_REACHED && !context.getFleet().isLocal()) {
+      manifests.setCollectedAttemptIds(recovery.listDeletableAttemptIds());
     }
-    boolean recorded = markers.publishMarker(status);
-    if (status == CampaignMarker.Status.ENDED && recorded) {
+    boolean recorded = manifests.publishManifest(status);
+    if (status == CampaignManifest.Status.ENDED && recorded) {
       new IdentityLink(context.directory().toRealPath(), context.identity()).deleteLink();
-    } else if (status == CampaignMarker.Status.ENDED) {
+    } else if (status == CampaignManifest.Status.ENDED) {
       context.logLine(
           "No agent recorded the end of this run. If you move its directory, start the next campaign without --resume.");
     }
-    if (status == CampaignMarker.Status.ENDED || context.getFleet().isLocal()) {
+    if (status == CampaignManifest.Status.ENDED || context.getFleet().isLocal()) {
       recovery.deleteAgentFiles();
     }
     return result;
   }
 
   /** The deadline ends a night as planned. The next night must not continue it. */
-  private CampaignMarker.Status decideStatus() {
+  private CampaignManifest.Status decideStatus() {
     if (queue.countQueuedTrials() == 0) {
-      return CampaignMarker.Status.ENDED;
+      return CampaignManifest.Status.ENDED;
     }
     Cancellation cancellation = context.getCancellation();
     boolean interrupted =
         cancellation.isCancelled() && !cancellation.getCause().equals(DEADLINE_CAUSE);
-    return interrupted ? CampaignMarker.Status.OPEN : CampaignMarker.Status.DEADLINE_REACHED;
+    return interrupted ? CampaignManifest.Status.OPEN : CampaignManifest.Status.DEADLINE_REACHED;
   }
 
   private void drainQueue() throws IOException, InterruptedException {
@@ -154,8 +154,8 @@ public final class CampaignScheduler {
       attempts.put(
           running.planAttempt(trials.get(index), placements.get(index)), placements.get(index));
     }
-    attempts.keySet().forEach(markers::addOpenAttempt);
-    markers.publishMarker(CampaignMarker.Status.OPEN);
+    attempts.keySet().forEach(manifests::addOpenAttempt);
+    manifests.publishManifest(CampaignManifest.Status.OPEN);
     attempts.forEach(running::startAttempt);
   }
 

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
@@ -15,32 +15,32 @@ import org.lossmeter.rules.campaign.AttemptRules;
  * one of these findings is no answer. No I/O; not thread-safe.
  */
 final class KnownFindings {
-  private final Map<String, CampaignMarker.Finding> findings = new LinkedHashMap<>();
+  private final Map<String, CampaignManifest.Finding> findings = new LinkedHashMap<>();
 
-  static CampaignMarker.Severity assessSeverity(AttemptSummary attempt) {
+  static CampaignManifest.Severity assessSeverity(AttemptSummary attempt) {
     if (AttemptRules.hasMissingAck(attempt)) {
-      return CampaignMarker.Severity.MISSING_ACK;
+      return CampaignManifest.Severity.MISSING_ACK;
     }
     if (AttemptRules.isUnresolved(attempt) || attempt.hasFailedCalibration()) {
-      return CampaignMarker.Severity.UNRESOLVED;
+      return CampaignManifest.Severity.UNRESOLVED;
     }
     return attempt.evidence().rounds().uncovered() > 0
-        ? CampaignMarker.Severity.UNCOVERED
-        : CampaignMarker.Severity.NONE;
+        ? CampaignManifest.Severity.UNCOVERED
+        : CampaignManifest.Severity.NONE;
   }
 
   static long countLost(AttemptSummary attempt) {
     return ProfileView.sumLossBounds(attempt).lower();
   }
 
-  static String describeFinding(CampaignMarker.Finding finding) {
+  static String describeFinding(CampaignManifest.Finding finding) {
     return finding.lostCount() > 0
         ? "lost " + Numbers.formatCount(finding.lostCount(), "acknowledged write")
         : "has a finding";
   }
 
-  void addFinding(String attemptId, CampaignMarker.Finding finding) {
-    findings.merge(attemptId, finding, CampaignMarker.Finding::mergeWith);
+  void addFinding(String attemptId, CampaignManifest.Finding finding) {
+    findings.merge(attemptId, finding, CampaignManifest.Finding::mergeWith);
   }
 
   /**
@@ -53,28 +53,28 @@ final class KnownFindings {
         && (expectation == Expectation.ZERO_LOSS || attempt.hasFailedCalibration())) {
       addFinding(
           attempt.attemptId(),
-          new CampaignMarker.Finding(
+          new CampaignManifest.Finding(
               trialId,
               assessSeverity(attempt),
               countLost(attempt),
-              attempt.counts() == null ? revision : CampaignMarker.Finding.FINAL_REVISION));
+              attempt.counts() == null ? revision : CampaignManifest.Finding.FINAL_REVISION));
     }
   }
 
   /** Returns a copy of the findings that no later evidence has withdrawn, oldest first. */
-  Map<String, CampaignMarker.Finding> getFindings() {
-    Map<String, CampaignMarker.Finding> standing = new LinkedHashMap<>(findings);
-    standing.values().removeIf(finding -> finding.severity() == CampaignMarker.Severity.NONE);
+  Map<String, CampaignManifest.Finding> getFindings() {
+    Map<String, CampaignManifest.Finding> standing = new LinkedHashMap<>(findings);
+    standing.values().removeIf(finding -> finding.severity() == CampaignManifest.Severity.NONE);
     return standing;
   }
 
   /**
    * Returns the findings that {@code attempts} do not show. A valid result supersedes a finding.
    */
-  Map<String, CampaignMarker.Finding> listOmitted(Collection<AttemptSummary> attempts) {
-    Map<String, CampaignMarker.Finding> omitted = getFindings();
+  Map<String, CampaignManifest.Finding> listOmitted(Collection<AttemptSummary> attempts) {
+    Map<String, CampaignManifest.Finding> omitted = getFindings();
     for (AttemptSummary attempt : attempts) {
-      CampaignMarker.Finding finding = findings.get(attempt.attemptId());
+      CampaignManifest.Finding finding = findings.get(attempt.attemptId());
       if (finding != null
           && (attempt.counts() != null
               || (countLost(attempt) >= finding.lostCount()

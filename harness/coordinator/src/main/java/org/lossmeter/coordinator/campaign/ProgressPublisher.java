@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
@@ -26,14 +26,17 @@ final class ProgressPublisher {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final RunningAttempts running;
-  private final CampaignMarkers markers;
+  private final CampaignManifests manifests;
   private final RewritePolicy rewrites;
   private Duration nextFileTime = Duration.ZERO;
   private Duration nextLogTime = Duration.ZERO;
 
   ProgressPublisher(
-      CampaignContext context, TrialQueue queue, RunningAttempts running, CampaignMarkers markers) {
-    this.markers = markers;
+      CampaignContext context,
+      TrialQueue queue,
+      RunningAttempts running,
+      CampaignManifests manifests) {
+    this.manifests = manifests;
     this.context = context;
     this.queue = queue;
     this.running = running;
@@ -69,7 +72,7 @@ final class ProgressPublisher {
     }
     nextFileTime = elapsed.plus(FILE_INTERVAL);
     running.recordMissingAcks();
-    markers.publishMarker(CampaignMarker.Status.OPEN);
+    manifests.publishManifest(CampaignManifest.Status.OPEN);
     if (rewrites.isRewriteDue()) {
       publishResult();
     }

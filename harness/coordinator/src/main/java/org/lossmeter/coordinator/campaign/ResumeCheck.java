@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.fleet.Fleet;
@@ -39,7 +39,7 @@ final class ResumeCheck {
     List<TrialSummary> trials = CampaignFiles.read(campaignDirectory).trials();
     for (AttemptSummary attempt : TrialSummary.listAttempts(trials)) {
       Path directory = campaignDirectory.resolve(attempt.directory());
-      if (KnownFindings.assessSeverity(attempt) != CampaignMarker.Severity.NONE
+      if (KnownFindings.assessSeverity(attempt) != CampaignManifest.Severity.NONE
           && !fetchableDigests.contains(String.valueOf(attempt.recordingDigest()))
           && !(hasRecording(directory) && AttemptInfo.readFrom(directory).isPresent())) {
         throw createRefusal(
@@ -70,7 +70,7 @@ final class ResumeCheck {
   /**
    * @throws UsageException unless {@code omitted}, which is indexed by attempt ID, is empty
    */
-  static void requireNoneOmitted(Map<String, CampaignMarker.Finding> omitted) {
+  static void requireNoneOmitted(Map<String, CampaignManifest.Finding> omitted) {
     omitted.forEach(
         (attemptId, finding) -> {
           throw new UsageException(

@@ -15,7 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
@@ -114,9 +114,9 @@ final class RunningAttempts implements AutoCloseable {
                 .getFindings()
                 .addFinding(
                     key.attemptId(),
-                    new CampaignMarker.Finding(
+                    new CampaignManifest.Finding(
                         key.trialId(),
-                        CampaignMarker.Severity.MISSING_ACK,
+                        CampaignManifest.Severity.MISSING_ACK,
                         lostCount,
                         AttemptDirectory.sumRevisions(rounds)));
           }

@@ -5,10 +5,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.lossmeter.common.HomeDirectory;
-import org.lossmeter.control.CampaignMarker;
-import org.lossmeter.control.CampaignMarkerStore;
+import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.control.CampaignManifestStore;
 
-/** This account's copies of its campaigns' markers, which outlast their output directories. */
+/** This account's copies of its campaigns' manifests, which outlast their output directories. */
 final class StateDirectory {
   private StateDirectory() {}
 
@@ -18,18 +18,18 @@ final class StateDirectory {
         .resolve("lossmeter");
   }
 
-  static Optional<CampaignMarker> findMarker(String campaignId) {
+  static Optional<CampaignManifest> findManifest(String campaignId) {
     try {
-      return new CampaignMarkerStore(findPath()).findMarker(campaignId);
+      return new CampaignManifestStore(findPath()).findManifest(campaignId);
     } catch (IOException unreadable) {
       return Optional.empty();
     }
   }
 
-  /** An account that cannot read the directory has no markers. */
-  static List<CampaignMarker> listAllMarkers() {
+  /** An account that cannot read the directory has no manifests. */
+  static List<CampaignManifest> listAllManifests() {
     try {
-      return new CampaignMarkerStore(findPath()).listAllMarkers();
+      return new CampaignManifestStore(findPath()).listAllManifests();
     } catch (IOException unreadable) {
       return List.of();
     }

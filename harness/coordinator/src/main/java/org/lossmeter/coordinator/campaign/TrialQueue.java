@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
@@ -145,7 +145,7 @@ final class TrialQueue {
   }
 
   /** Returns the known findings that the finished attempts do not show, by attempt ID. */
-  Map<String, CampaignMarker.Finding> listOmittedFindings() {
+  Map<String, CampaignManifest.Finding> listOmittedFindings() {
     return findings.listOmitted(
         entries.values().stream().flatMap(entry -> entry.finished.values().stream()).toList());
   }

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AttemptListing;
-import org.lossmeter.control.CampaignMarker;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 
@@ -43,8 +43,8 @@ public final class UnfinishedCampaigns {
       boolean directoryCreated,
       Consumer<String> log)
       throws IOException {
-    Map<String, CampaignMarker> markers =
-        new HashMap<>(CampaignMarkers.listMarkers(fleet, planDigest));
+    Map<String, CampaignManifest> manifests =
+        new HashMap<>(CampaignManifests.listManifests(fleet, planDigest));
     String path = outputDirectory.toRealPath().toString();
     Map<String, CampaignIdentity> stored = new HashMap<>();
     for (StoredAttempt attempt : StoredAttempt.mergeListings(listings).values()) {
@@ -53,66 +53,67 @@ public final class UnfinishedCampaigns {
         stored.put(identity.campaignId(), identity);
       }
     }
-    for (CampaignMarker local : StateDirectory.listAllMarkers()) {
+    for (CampaignManifest local : StateDirectory.listAllManifests()) {
       if (fleet.isLocal() || local.generation() == 0 || !local.planDigest().equals(planDigest)) {
         continue;
       }
       boolean samePath = local.outputDirectory().equals(path);
-      if (markers.containsKey(local.campaignId())
+      if (manifests.containsKey(local.campaignId())
           || stored.containsKey(local.campaignId())
           || (samePath
               && !Collections.disjoint(Set.copyOf(local.inventory()), fleet.listAgents()))) {
-        markers.merge(local.campaignId(), local, CampaignMarker::mergeWith);
-      } else if (samePath && local.status() == CampaignMarker.Status.OPEN) {
+        manifests.merge(local.campaignId(), local, CampaignManifest::mergeWith);
+      } else if (samePath && local.status() == CampaignManifest.Status.OPEN) {
         log.accept(
             "The campaign of %s is unfinished on another inventory; --resume with that inventory and an empty directory rebuilds it."
                 .formatted(CampaignIdentity.parseLabels(local.labels()).startedAt()));
       }
     }
     stored.forEach(
-        (campaignId, identity) -> markers.putIfAbsent(campaignId, createPlaceholder(identity)));
+        (campaignId, identity) -> manifests.putIfAbsent(campaignId, createPlaceholder(identity)));
     // With every listing, a campaign without attempts has lost them or never started one. Its
     // findings make a rebuild fail, but must not block every later night in a new directory.
     boolean agentMissing = !listings.keySet().containsAll(fleet.listAgents());
-    Predicate<CampaignMarker> rebuildable =
-        marker ->
-            marker.status() != CampaignMarker.Status.ENDED
-                && (stored.containsKey(marker.campaignId())
+    Predicate<CampaignManifest> rebuildable =
+        manifest ->
+            manifest.status() != CampaignManifest.Status.ENDED
+                && (stored.containsKey(manifest.campaignId())
                     || agentMissing
-                    || (!marker.findings().isEmpty()
-                        && (!directoryCreated || marker.outputDirectory().equals(path)))
-                    || hasUnreachableAttempt(marker, fleet));
-    Comparator<CampaignMarker> byAge = Comparator.comparingLong(CampaignMarker::generation);
+                    || (!manifest.findings().isEmpty()
+                        && (!directoryCreated || manifest.outputDirectory().equals(path)))
+                    || hasUnreachableAttempt(manifest, fleet));
+    Comparator<CampaignManifest> byAge = Comparator.comparingLong(CampaignManifest::generation);
 
-    Optional<CampaignMarker> own =
-        markers.values().stream()
-            .filter(marker -> marker.outputDirectory().equals(path))
+    Optional<CampaignManifest> own =
+        manifests.values().stream()
+            .filter(manifest -> manifest.outputDirectory().equals(path))
             .max(byAge)
             .filter(rebuildable);
-    CampaignMarker marker =
-        own.or(() -> markers.values().stream().max(byAge).filter(rebuildable)).orElse(null);
-    if (marker == null) {
+    CampaignManifest manifest =
+        own.or(() -> manifests.values().stream().max(byAge).filter(rebuildable)).orElse(null);
+    if (manifest == null) {
       return Optional.empty();
     }
-    CampaignIdentity identity = CampaignIdentity.parseLabels(marker.labels());
-    if (marker.status() == CampaignMarker.Status.DEADLINE_REACHED
-        && (directoryCreated || isEarlierNight(marker, identity, directoryCreated))) {
+    CampaignIdentity identity = CampaignIdentity.parseLabels(manifest.labels());
+    if (manifest.status() == CampaignManifest.Status.DEADLINE_REACHED
+        && (directoryCreated || isEarlierNight(manifest, identity, directoryCreated))) {
       return Optional.empty();
     }
-    if (own.isEmpty() && isEarlierNight(marker, identity, directoryCreated)) {
+    if (own.isEmpty() && isEarlierNight(manifest, identity, directoryCreated)) {
       log.accept(
           "The campaign of %s is unfinished; --resume with --output %s continues it."
-              .formatted(identity.startedAt(), marker.outputDirectory()));
+              .formatted(identity.startedAt(), manifest.outputDirectory()));
       return Optional.empty();
     }
     return Optional.of(identity);
   }
 
   /**
-   * Stands for the marker of a campaign whose attempts reached an agent that its marker did not.
+   * Stands for the manifest of a campaign whose attempts reached an agent that its manifest did
+   * not.
    */
-  private static CampaignMarker createPlaceholder(CampaignIdentity identity) {
-    return new CampaignMarker(
+  private static CampaignManifest createPlaceholder(CampaignIdentity identity) {
+    return new CampaignManifest(
         identity.campaignId(),
         identity.planDigest(),
         identity.toLabels(),
@@ -120,7 +121,7 @@ public final class UnfinishedCampaigns {
         /* deadlineMillis= */ null,
         Instant.parse(identity.startedAt()).toEpochMilli(),
         /* sequenceNumber= */ 0,
-        CampaignMarker.Status.OPEN,
+        CampaignManifest.Status.OPEN,
         Map.of(),
         List.of(),
         List.of(),
@@ -129,13 +130,13 @@ public final class UnfinishedCampaigns {
         List.of());
   }
 
-  private static boolean hasUnreachableAttempt(CampaignMarker marker, Fleet fleet) {
+  private static boolean hasUnreachableAttempt(CampaignManifest manifest, Fleet fleet) {
     Set<String> reachable =
         fleet.listAgents().stream()
             .filter(agent -> !fleet.isLost(agent))
             .map(Endpoint::toString)
             .collect(Collectors.toSet());
-    return marker.openAttempts().stream()
+    return manifest.openAttempts().stream()
         .anyMatch(attempt -> !reachable.containsAll(attempt.ledgerPlacement().values()));
   }
 
@@ -145,8 +146,8 @@ public final class UnfinishedCampaigns {
    * directory replaces.
    */
   private static boolean isEarlierNight(
-      CampaignMarker marker, CampaignIdentity identity, boolean directoryCreated) {
-    Path directory = Path.of(marker.outputDirectory());
+      CampaignManifest manifest, CampaignIdentity identity, boolean directoryCreated) {
+    Path directory = Path.of(manifest.outputDirectory());
     if (!directory.isAbsolute()) {
       return false;
     }
@@ -155,9 +156,9 @@ public final class UnfinishedCampaigns {
         return directoryCreated || !OutputLock.isLocked(directory);
       }
       IdentityLink link = new IdentityLink(directory, identity);
-      Long deadlineMillis = marker.deadlineMillis();
+      Long deadlineMillis = manifest.deadlineMillis();
       boolean deadlineReached =
-          marker.status() == CampaignMarker.Status.DEADLINE_REACHED
+          manifest.status() == CampaignManifest.Status.DEADLINE_REACHED
               || (deadlineMillis != null && deadlineMillis <= System.currentTimeMillis());
       return link.hasOriginalFile() || (deadlineReached && link.hasIntactDisk());
     } catch (IOException | UsageException unreadable) {

@@ -18,8 +18,8 @@ public final class UnpublishedCampaign {
           CampaignIdentity.FILE_NAME,
           RunOptions.DATA_DIRECTORY_NAME,
           AttemptKey.TRIALS_DIRECTORY_NAME,
-          CampaignMarkers.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
-          CampaignMarkers.FILE_NAME,
+          CampaignManifests.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
+          CampaignManifests.FILE_NAME,
           CampaignFiles.CAMPAIGN_JSON + DurableFiles.TEMPORARY_SUFFIX);
 
   private UnpublishedCampaign() {}
@@ -40,8 +40,8 @@ public final class UnpublishedCampaign {
       }
     }
     return CampaignIdentity.readFrom(directory)
-        .flatMap(identity -> StateDirectory.findMarker(identity.campaignId()))
-        .map(marker -> marker.findings().isEmpty())
+        .flatMap(identity -> StateDirectory.findManifest(identity.campaignId()))
+        .map(manifest -> manifest.findings().isEmpty())
         .orElse(true);
   }
 }

@@ -181,7 +181,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(2, 0, LOAD);
     LossmeterProcess first = startNight("out");
     SimulatedController clean = awaitNextController();
-    fleet.failCallsEverywhere("storeCampaignMarker");
+    fleet.failCallsEverywhere("storeCampaignManifest");
     clean.finishAttempt(0);
     SimulatedController losing = awaitNextController();
     first.killProcess();

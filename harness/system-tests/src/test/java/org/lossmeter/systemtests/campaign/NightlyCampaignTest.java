@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.KnownIssue;
-import org.lossmeter.control.CampaignMarkerStore;
+import org.lossmeter.control.CampaignManifestStore;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.InvalidityRules;
@@ -96,7 +96,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     awaitNextController();
     monday.getHandle().destroy();
     monday.awaitExit(5);
-    fleet.failCallsEverywhere("listCampaignMarkers");
+    fleet.failCallsEverywhere("listCampaignManifests");
 
     LossmeterProcess tuesday = fixture.startCampaign("tuesday", "--resume", "--deadline=1s");
 
@@ -108,7 +108,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     fixture.startCampaign("night", "--deadline=1s").awaitExit(5);
 
-    assertThat(new CampaignMarkerStore(directory.resolve("fleet/agent-0")).listAllMarkers())
+    assertThat(new CampaignManifestStore(directory.resolve("fleet/agent-0")).listAllManifests())
         .singleElement()
         .satisfies(marker -> assertThat(marker.inventory()).isEmpty());
   }
@@ -213,7 +213,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess monday = startNight("monday");
     SimulatedController controller = awaitNextController();
-    fleet.failCallsEverywhere("storeCampaignMarker", "deleteAttempt");
+    fleet.failCallsEverywhere("storeCampaignManifest", "deleteAttempt");
     controller.finishAttempt(0);
     assertThat(monday.awaitExit(0).readStderr()).contains("No agent recorded the end");
     fleet.failCallsEverywhere();

@@ -17,58 +17,58 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.control.CampaignMarker;
-import org.lossmeter.control.CampaignMarkerStore;
+import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.control.CampaignManifestStore;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 
 /**
- * Keeps the copies of one campaign's marker current: those of the agents, the output directory and
- * the {@link StateDirectory}. A campaign without an inventory has only the last, once it has a
+ * Keeps the copies of one campaign's manifest current: those of the agents, the output directory
+ * and the {@link StateDirectory}. A campaign without an inventory has only the last, once it has a
  * finding. Confined to the scheduler's thread.
  */
-final class CampaignMarkers {
+final class CampaignManifests {
   static final String FILE_NAME = "marker.json";
   private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
 
-  /** Bounds the size of a marker, which every agent receives after each new finding. */
+  /** Bounds the size of a manifest, which every agent receives after each new finding. */
   private static final int MAX_FINDING_COUNT = 1_000;
 
   private final CampaignContext context;
   private final TrialQueue queue;
   private final @Nullable Long deadlineMillis;
   private final Path stateDirectory = StateDirectory.findPath();
-  private final Map<AttemptKey, CampaignMarker.OpenAttempt> openAttempts =
+  private final Map<AttemptKey, CampaignManifest.OpenAttempt> openAttempts =
       new TreeMap<>(AttemptKey.ORDER);
   private final Set<Endpoint> currentAgents = new HashSet<>();
-  private @Nullable CampaignMarker lastMarker;
+  private @Nullable CampaignManifest lastManifest;
   private List<String> collectedAttemptIds = List.of();
   private long sequenceNumber;
   private boolean stateFailureLogged;
 
-  CampaignMarkers(CampaignContext context, TrialQueue queue, @Nullable Duration deadline) {
+  CampaignManifests(CampaignContext context, TrialQueue queue, @Nullable Duration deadline) {
     this.context = context;
     this.queue = queue;
     this.deadlineMillis = deadline == null ? null : Instant.now().plus(deadline).toEpochMilli();
   }
 
   /** Returns the merged copies of the reachable agents, by campaign ID. */
-  static Map<String, CampaignMarker> listMarkers(Fleet fleet, String planDigest) {
+  static Map<String, CampaignManifest> listManifests(Fleet fleet, String planDigest) {
     // Every agent lists every earlier night, so no reply is retained after its merge.
-    Map<String, CampaignMarker> merged = new ConcurrentHashMap<>();
-    Consumer<CampaignMarker> mergeCopy =
-        marker -> merged.merge(marker.campaignId(), marker, CampaignMarker::mergeWith);
+    Map<String, CampaignManifest> merged = new ConcurrentHashMap<>();
+    Consumer<CampaignManifest> mergeCopy =
+        manifest -> merged.merge(manifest.campaignId(), manifest, CampaignManifest::mergeWith);
     fleet.callAgents(
         fleet.listAgents(),
         REPLY_TIMEOUT,
         (agent, client) ->
             client
                 .getApi()
-                .listCampaignMarkers(planDigest)
-                .thenAccept(markers -> markers.forEach(mergeCopy)));
+                .listCampaignManifests(planDigest)
+                .thenAccept(manifests -> manifests.forEach(mergeCopy)));
     return Map.copyOf(merged);
   }
 
@@ -76,13 +76,13 @@ final class CampaignMarkers {
    * Adds what the campaign's earlier coordinators knew to the known findings, and returns the
    * merged copies of the marker.
    */
-  Optional<CampaignMarker> loadMarker() throws IOException {
+  Optional<CampaignManifest> loadManifest() throws IOException {
     CampaignIdentity identity = context.identity();
-    Optional<CampaignMarker> remote =
+    Optional<CampaignManifest> remote =
         Optional.ofNullable(
-            listMarkers(context.getFleet(), identity.planDigest()).get(identity.campaignId()));
-    Optional<CampaignMarker> merged = mergeCopies(remote, loadLocalCopy());
-    merged.ifPresent(marker -> marker.findings().forEach(queue.getFindings()::addFinding));
+            listManifests(context.getFleet(), identity.planDigest()).get(identity.campaignId()));
+    Optional<CampaignManifest> merged = mergeCopies(remote, loadLocalCopy());
+    merged.ifPresent(manifest -> manifest.findings().forEach(queue.getFindings()::addFinding));
     return merged;
   }
 
@@ -91,10 +91,10 @@ final class CampaignMarkers {
    * copies first, whereas an agent's may date from before a partition. The output directory's copy
    * proves nothing, because that directory may be a restored backup.
    */
-  boolean hasLocalCopyOf(CampaignMarker latest) throws IOException {
-    // A final marker's only successor in its generation is the agents' own markEnded.
-    return StateDirectory.findMarker(context.identity().campaignId())
-        .map(local -> local.status() == CampaignMarker.Status.OPEN ? local : local.markEnded())
+  boolean hasLocalCopyOf(CampaignManifest latest) throws IOException {
+    // A final manifest's only successor in its generation is the agents' own markEnded.
+    return StateDirectory.findManifest(context.identity().campaignId())
+        .map(local -> local.status() == CampaignManifest.Status.OPEN ? local : local.markEnded())
         .filter(local -> !latest.isNewerThan(local))
         .isPresent();
   }
@@ -103,32 +103,33 @@ final class CampaignMarkers {
     collectedAttemptIds = attemptIds;
   }
 
-  /** Lists the attempt in every later marker, until the queue has its observed result. */
+  /** Lists the attempt in every later manifest, until the queue has its observed result. */
   void addOpenAttempt(AttemptInfo info) {
     AttemptKey key = AttemptKey.of(info);
     openAttempts.put(
         key,
-        new CampaignMarker.OpenAttempt(
+        new CampaignManifest.OpenAttempt(
             key.attemptId(), key.trialId(), key.number(), info.selectLedgerPlacement()));
   }
 
   /**
-   * Sends the marker to each agent that lacks its current version, and returns whether any has it.
+   * Sends the manifest to each agent that lacks its current version, and returns whether any has
+   * it.
    */
-  boolean publishMarker(CampaignMarker.Status status) throws IOException {
+  boolean publishManifest(CampaignManifest.Status status) throws IOException {
     openAttempts.keySet().removeIf(queue::hasObservedResult);
-    if (!createMarker(status).equals(lastMarker)) {
-      Map<String, CampaignMarker.Finding> previousFindings =
-          lastMarker == null ? Map.of() : lastMarker.findings();
+    if (!createManifest(status).equals(lastManifest)) {
+      Map<String, CampaignManifest.Finding> previousFindings =
+          lastManifest == null ? Map.of() : lastManifest.findings();
       sequenceNumber++;
-      lastMarker = createMarker(status);
+      lastManifest = createManifest(status);
       currentAgents.clear();
       boolean hasInventory = !context.getFleet().isLocal();
-      if (hasInventory || !lastMarker.findings().equals(previousFindings)) {
-        storeLocalCopy(lastMarker);
+      if (hasInventory || !lastManifest.findings().equals(previousFindings)) {
+        storeLocalCopy(lastManifest);
       }
       if (hasInventory) {
-        JsonFiles.writeDurably(context.directory().resolve(FILE_NAME), lastMarker);
+        JsonFiles.writeDurably(context.directory().resolve(FILE_NAME), lastManifest);
       }
     }
     Fleet fleet = context.getFleet();
@@ -136,38 +137,39 @@ final class CampaignMarkers {
       // The local agent's files are part of the output directory.
       return true;
     }
-    CampaignMarker marker = Objects.requireNonNull(lastMarker).withoutInventory();
+    CampaignManifest manifest = Objects.requireNonNull(lastManifest).withoutInventory();
     List<Endpoint> recipients =
         fleet.listAgents().stream().filter(agent -> !currentAgents.contains(agent)).toList();
     Replies<Void> replies =
         fleet.callAgents(
             recipients,
             STORE_TIMEOUT,
-            (agent, client) -> client.getApi().storeCampaignMarker(fleet.getGeneration(), marker));
+            (agent, client) ->
+                client.getApi().storeCampaignManifest(fleet.getGeneration(), manifest));
     currentAgents.addAll(replies.values().keySet());
     return !currentAgents.isEmpty();
   }
 
-  private Optional<CampaignMarker> loadLocalCopy() throws IOException {
+  private Optional<CampaignManifest> loadLocalCopy() throws IOException {
     return mergeCopies(
-        JsonFiles.readIfExists(context.directory().resolve(FILE_NAME), CampaignMarker.class)
-            .filter(marker -> marker.campaignId().equals(context.identity().campaignId())),
-        new CampaignMarkerStore(stateDirectory).findMarker(context.identity().campaignId()));
+        JsonFiles.readIfExists(context.directory().resolve(FILE_NAME), CampaignManifest.class)
+            .filter(manifest -> manifest.campaignId().equals(context.identity().campaignId())),
+        new CampaignManifestStore(stateDirectory).findManifest(context.identity().campaignId()));
   }
 
-  private static Optional<CampaignMarker> mergeCopies(
-      Optional<CampaignMarker> first, Optional<CampaignMarker> second) {
-    return Stream.concat(first.stream(), second.stream()).reduce(CampaignMarker::mergeWith);
+  private static Optional<CampaignManifest> mergeCopies(
+      Optional<CampaignManifest> first, Optional<CampaignManifest> second) {
+    return Stream.concat(first.stream(), second.stream()).reduce(CampaignManifest::mergeWith);
   }
 
   /**
-   * Without an inventory, the marker only adds findings: it supersedes no other, and allows no
+   * Without an inventory, the manifest only adds findings: it supersedes no other, and allows no
    * rebuild.
    */
-  private CampaignMarker createMarker(CampaignMarker.Status status) throws IOException {
+  private CampaignManifest createManifest(CampaignManifest.Status status) throws IOException {
     boolean local = context.getFleet().isLocal();
     CampaignIdentity identity = context.identity();
-    return new CampaignMarker(
+    return new CampaignManifest(
         identity.campaignId(),
         identity.planDigest(),
         identity.toLabels(),
@@ -175,7 +177,7 @@ final class CampaignMarkers {
         deadlineMillis,
         local ? 0 : context.getFleet().getGeneration(),
         sequenceNumber,
-        local ? CampaignMarker.Status.ENDED : status,
+        local ? CampaignManifest.Status.ENDED : status,
         queue.getFindings().getFindings().entrySet().stream()
             .limit(MAX_FINDING_COUNT)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
@@ -183,33 +185,33 @@ final class CampaignMarkers {
         queue.getUnlistedAgents(),
         collectedAttemptIds,
         local ? List.of() : context.getFleet().listAgents(),
-        local || status == CampaignMarker.Status.OPEN ? List.of() : listIntactCampaignIds());
+        local || status == CampaignManifest.Status.OPEN ? List.of() : listIntactCampaignIds());
   }
 
   private List<String> listIntactCampaignIds() {
-    return StateDirectory.listAllMarkers().stream()
-        .filter(marker -> marker.status() == CampaignMarker.Status.DEADLINE_REACHED)
-        .filter(marker -> !marker.isExpiredAt(context.getFleet().getGeneration()))
+    return StateDirectory.listAllManifests().stream()
+        .filter(manifest -> manifest.status() == CampaignManifest.Status.DEADLINE_REACHED)
+        .filter(manifest -> !manifest.isExpiredAt(context.getFleet().getGeneration()))
         .filter(
-            marker ->
+            manifest ->
                 new IdentityLink(
-                        Path.of(marker.outputDirectory()),
-                        CampaignIdentity.parseLabels(marker.labels()))
+                        Path.of(manifest.outputDirectory()),
+                        CampaignIdentity.parseLabels(manifest.labels()))
                     .hasIntactDisk())
-        .map(CampaignMarker::campaignId)
+        .map(CampaignManifest::campaignId)
         .toList();
   }
 
   /** An account without a writable home directory can still run campaigns. */
-  private void storeLocalCopy(CampaignMarker marker) {
-    if (!stateDirectory.isAbsolute() && !marker.findings().isEmpty()) {
+  private void storeLocalCopy(CampaignManifest manifest) {
+    if (!stateDirectory.isAbsolute() && !manifest.findings().isEmpty()) {
       context.logLine(
           "Without a home directory, --resume from another working directory may accept an older backup. Set XDG_STATE_HOME to a writable directory.");
     }
     try {
-      new CampaignMarkerStore(stateDirectory).mergeMarker(marker);
+      new CampaignManifestStore(stateDirectory).mergeManifest(manifest);
     } catch (IOException e) {
-      if (!marker.findings().isEmpty() && !stateFailureLogged) {
+      if (!manifest.findings().isEmpty() && !stateFailureLogged) {
         stateFailureLogged = true;
         context.logLine(
             "Cannot record the findings in %s (%s), so --resume may accept an older backup. Set XDG_STATE_HOME to a writable directory."

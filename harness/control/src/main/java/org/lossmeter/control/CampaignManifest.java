@@ -18,7 +18,7 @@ import org.lossmeter.common.Endpoint;
  * @param outputDirectory a path on the coordinator's machine; no agent opens it
  * @param deadlineMillis the epoch time of the run's {@code --deadline}, if it has one
  * @param generation that of the coordinator that set {@code status}
- * @param sequenceNumber orders the markers of one generation
+ * @param sequenceNumber orders the manifests of one generation
  * @param findings by attempt ID, what a rebuilt campaign must not omit
  * @param openAttempts the attempts that may have started, and that no coordinator has seen end
  * @param unlistedAgents the agents that have not listed their attempts since a rebuild, and may
@@ -28,7 +28,7 @@ import org.lossmeter.common.Endpoint;
  * @param inventory in the coordinator's copies, the agents of all of the campaign's runs
  * @param intactCampaignIds the earlier campaigns whose disks this run found intact at its end
  */
-public record CampaignMarker(
+public record CampaignManifest(
     String campaignId,
     String planDigest,
     Map<String, String> labels,
@@ -96,7 +96,7 @@ public record CampaignMarker(
   public record OpenAttempt(
       String attemptId, String trialId, int number, Map<String, String> ledgerPlacement) {}
 
-  public CampaignMarker {
+  public CampaignManifest {
     findings = Map.copyOf(findings);
     collectedAttemptIds = List.copyOf(Objects.requireNonNullElse(collectedAttemptIds, List.of()));
     openAttempts = List.copyOf(openAttempts);
@@ -105,8 +105,8 @@ public record CampaignMarker(
     unlistedAgents = List.copyOf(Objects.requireNonNullElse(unlistedAgents, List.of()));
   }
 
-  public CampaignMarker markEnded() {
-    return new CampaignMarker(
+  public CampaignManifest markEnded() {
+    return new CampaignManifest(
         campaignId,
         planDigest,
         labels,
@@ -126,8 +126,8 @@ public record CampaignMarker(
   /**
    * Returns the agents' copy. With the inventory, their listings would be quadratic in its size.
    */
-  public CampaignMarker withoutInventory() {
-    return new CampaignMarker(
+  public CampaignManifest withoutInventory() {
+    return new CampaignManifest(
         campaignId,
         planDigest,
         labels,
@@ -144,7 +144,7 @@ public record CampaignMarker(
         intactCampaignIds);
   }
 
-  public boolean isNewerThan(CampaignMarker other) {
+  public boolean isNewerThan(CampaignManifest other) {
     return generation == other.generation
         ? sequenceNumber > other.sequenceNumber
         : generation > other.generation;
@@ -156,7 +156,7 @@ public record CampaignMarker(
    * #FINDING_RETENTION} unless it has no findings and an intact disk. A generation is its
    * coordinator's start in epoch milliseconds.
    */
-  public boolean isSupersededBy(CampaignMarker later) {
+  public boolean isSupersededBy(CampaignManifest later) {
     return status == Status.DEADLINE_REACHED
         && later.isNewerThan(this)
         && ((findings.isEmpty() && later.intactCampaignIds.contains(campaignId))
@@ -169,12 +169,12 @@ public record CampaignMarker(
   }
 
   /** Returns the later of two copies, with the findings of both. */
-  public CampaignMarker mergeWith(CampaignMarker other) {
-    CampaignMarker latest = other.isNewerThan(this) ? other : this;
+  public CampaignManifest mergeWith(CampaignManifest other) {
+    CampaignManifest latest = other.isNewerThan(this) ? other : this;
     Map<String, Finding> merged = new HashMap<>(findings);
     other.findings.forEach(
         (attemptId, finding) -> merged.merge(attemptId, finding, Finding::mergeWith));
-    return new CampaignMarker(
+    return new CampaignManifest(
         campaignId,
         planDigest,
         labels,
