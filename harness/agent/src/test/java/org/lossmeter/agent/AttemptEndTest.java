@@ -45,7 +45,7 @@ class AttemptEndTest extends AgentFixture {
     assertThat(api.getAttempt(ATTEMPT_ID).join().progress()).isNull();
   }
 
-  /** Waits for the lease of 60 s. */
+  /** Waits for the contact timeout of 60 s. */
   @Tag("extended")
   @Test
   void pollsDoNotKeepAResumedAttemptWhoseControllerReachesNoLedger() throws IOException {

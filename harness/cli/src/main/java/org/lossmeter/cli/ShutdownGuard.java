@@ -15,7 +15,9 @@ final class ShutdownGuard {
   /** How long running trials may take to finish their current round. */
   private static final Duration GRACE_PERIOD = Duration.ofMinutes(2);
 
-  /** After this time the JVM exits anyway, and the agents' leases end the processes. */
+  /**
+   * After this time the JVM exits anyway, and the agents stop the processes for lack of contact.
+   */
   private static final Duration SHUTDOWN_TIMEOUT = GRACE_PERIOD.plusMinutes(2);
 
   interface CancellableCommand {

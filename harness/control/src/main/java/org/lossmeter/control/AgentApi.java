@@ -1,6 +1,5 @@
 package org.lossmeter.control;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,54 +50,16 @@ public interface AgentApi {
    */
   CompletableFuture<Void> startAttempt(long generation, AttemptPlan plan);
 
-  /**
-   * Starts the attempt's lease on an attached cluster at {@code start}, a result of {@link
-   * #readUptime}. Call before {@link #startAttempt}, or to allow a deferred {@code cleanup_hook}
-   * while no other attempt runs. See {@link ClusterLeaseLimits}.
-   */
-  CompletableFuture<Void> grantClusterLease(long generation, String attemptId, Uptime start);
-
-  /** Like {@link #grantClusterLease}, but leaves a missing or expired lease as it is. */
-  CompletableFuture<Void> renewClusterLease(long generation, String attemptId, Uptime start);
+  /** Fails unless this agent's local configuration has the cluster. */
+  CompletableFuture<ClusterOwnership> getClusterOwnership(String clusterName);
 
   /**
-   * Lets the agent renew the attempt's lease, or run its deferred clean-up, while every agent of
-   * {@code inventory} approves.
+   * Stops the cluster's attempts, runs their {@code cleanup_hook}, and durably stores {@code
+   * assignment}. Returns false if another process holds the lock that a clean-up or, on the owner,
+   * the next attempt needs. Refused for a fenced generation.
    */
-  CompletableFuture<Void> setLeaseApprovers(
-      long generation, String attemptId, List<Endpoint> inventory);
-
-  /** Approves a renewal without a coordinator, unless one is in contact with this agent. */
-  CompletableFuture<Boolean> approveLeaseRenewal();
-
-  /** Returns the time since the last approval, or since this agent's start. */
-  CompletableFuture<Duration> getLeaseApprovalAge();
-
-  /**
-   * Returns whether this agent has no coordinator and no active attempt, and no attempt except
-   * {@code attemptId} may still run a hook.
-   */
-  CompletableFuture<Boolean> allowsCleanup(String attemptId);
-
-  /**
-   * Durably approves a deferred {@code cleanup_hook} on {@code holder}, if {@link #allowsCleanup}
-   * holds and {@code approvers} includes all of {@link #listLeaseHolders}.
-   */
-  CompletableFuture<Boolean> approveCleanup(
-      String attemptId, Endpoint holder, List<Endpoint> approvers);
-
-  /** Returns each holder of {@link #approveCleanup} until {@link #addLeaseHolders} names it. */
-  CompletableFuture<List<Endpoint>> listCleanupHolders();
-
-  /** Stores which agents may hold a lease, for a coordinator with another inventory. */
-  CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders);
-
-  CompletableFuture<Void> removeLeaseHolders(long generation, List<Endpoint> holders);
-
-  CompletableFuture<List<Endpoint>> listLeaseHolders();
-
-  /** Returns the attempts that got a lease on an attached cluster and are not cleaned up yet. */
-  CompletableFuture<List<String>> listClusterLeases();
+  CompletableFuture<Boolean> assignCluster(
+      String clusterName, ClusterOwnership.Assignment assignment);
 
   /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */
   CompletableFuture<Void> abortAttempt(long generation, String attemptId, Invalidity invalidity);
@@ -126,7 +87,7 @@ public interface AgentApi {
 
   CompletableFuture<List<AttemptListing>> listAttempts();
 
-  /** Also renews the attempt's lease. An attempt whose lease expires is stopped. */
+  /** Also counts as contact. An attempt without any for 60 s is stopped. */
   CompletableFuture<AttemptStatus> getAttempt(String attemptId);
 
   /**

@@ -108,6 +108,7 @@ public final class CampaignRun {
         ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
         if (identity.equals(fresh)) {
           Preflight.checkMachines(plan.listRowSettings(), machines, options.log());
+          plan.listRowSettings().forEach(fleet.getClusterOwners()::requireOwner);
           options
               .log()
               .accept(

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AttemptProgress;
@@ -70,6 +72,8 @@ public final class TrialRun {
       StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
       Placement placement =
           Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines);
+      Optional<Endpoint> owner = fleet.getClusterOwners().requireOwner(settings);
+      placement = owner.map(placement::moveController).orElse(placement);
       AttemptInfo info =
           AttemptPlans.createInfo(settings, options.fleet().createAttemptLabels(), placement);
       ClaimCheck.requireUnclaimed(fleet, info.attemptId());
@@ -103,7 +107,7 @@ public final class TrialRun {
           new DataRetention(options.keepData(), options.dataBudgetBytes()),
           result,
           isLossExpected());
-      fleet.getClusterLeases().finishRun();
+      fleet.getClusterOwners().releaseClusters();
       if (!DataRetention.isKept(directory)) {
         runner.deleteAgentFiles();
       }
@@ -113,8 +117,9 @@ public final class TrialRun {
 
   /** A cancellation ends the wait, and then interrupts the attempt at its first poll. */
   private void awaitCluster(Fleet fleet) throws IOException, InterruptedException {
-    while (settings.database().cluster() != null
-        && !fleet.getClusterLeases().tryAcquireCluster()
+    String clusterName = settings.database().cluster();
+    while (clusterName != null
+        && fleet.getClusterOwners().tryAcquireCluster(clusterName).isEmpty()
         && !options.cancellation().await(CLUSTER_POLL_INTERVAL)) {
       fleet.requireControl();
     }

@@ -20,6 +20,7 @@ import org.lossmeter.settings.yaml.Value;
  * @param caFile the trusted certificates in PEM; null for those of the Java runtime
  * @param clientCertificateFile the client's certificate and PKCS #8 key in PEM
  * @param cleanupHook the hook that restores the cluster after each attempt
+ * @param owner the agent that runs the controllers and hooks; null if the coordinator chooses it
  */
 public record AttachedCluster(
     List<Endpoint> nodes,
@@ -28,7 +29,21 @@ public record AttachedCluster(
     Map<String, Endpoint> endpoints,
     @Nullable String caFile,
     @Nullable String clientCertificateFile,
-    @Nullable String cleanupHook) {
+    @Nullable String cleanupHook,
+    @Nullable Endpoint owner) {
+
+  /** Creates a cluster without a configured owner. */
+  public AttachedCluster(
+      List<Endpoint> nodes,
+      @Nullable String user,
+      @Nullable String passwordFile,
+      Map<String, Endpoint> endpoints,
+      @Nullable String caFile,
+      @Nullable String clientCertificateFile,
+      @Nullable String cleanupHook) {
+    this(nodes, user, passwordFile, endpoints, caFile, clientCertificateFile, cleanupHook, null);
+  }
+
   /** Returns the address that {@code database.endpoint} names, and throws if it is not defined. */
   public Optional<Endpoint> findEndpoint(DatabaseSettings database) {
     String name = database.endpoint();

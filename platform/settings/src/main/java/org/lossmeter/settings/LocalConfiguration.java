@@ -176,7 +176,8 @@ public record LocalConfiguration(
                     fields
                         .findValue("cleanup_hook")
                         .map(hook -> readHookName(hook, hookNames))
-                        .orElse(null)));
+                        .orElse(null),
+                    fields.findValue("owner").map(Value::asEndpoint).orElse(null)));
     if (Set.copyOf(cluster.nodes()).size()
         < Math.max(DatabaseSettings.MIN_NODES, cluster.nodes().size())) {
       throw value.createError(

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.network.ProxyBackend;
-import org.lossmeter.agent.process.HookRunner;
 import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.process.ProcessFiles;
 import org.lossmeter.agent.service.AgentContext;
@@ -27,48 +26,46 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
-import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.process.BlockingTasks;
-import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
-import org.slf4j.LoggerFactory;
 
 /** The life cycle of one attempt on one agent: prepared, running, stopped. Thread-safe. */
 public final class Attempt {
-  private static final Duration LEASE = Duration.ofSeconds(60);
-  private static final Duration CLUSTER_LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(60);
 
   /** Exists from the start to the stop, so that a stop needs no free disk space. */
   private static final String RUNNING_MARKER = "running";
 
   private static final String FAULT_MARKER = "fault-began";
   private static final String ABORT_FILE_NAME = "abort.json";
-  private static final String CLUSTER_LEASE_FILE_NAME = "cluster-lease.json";
-  private static final String APPROVERS_FILE_NAME = "lease-approvers.json";
 
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
   private final RoundFindingsStore roundFindings;
-  private final ClusterLease clusterLease;
 
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
   private NetworkBackend network;
-  private boolean cleanupScheduled;
+
+  /** Null unless this agent runs the attempt's controller on an attached cluster. */
+  private @Nullable ClusterLock clusterLock;
+
+  private volatile boolean cleanupPending;
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
   private volatile @Nullable AttemptProgress progress;
   private volatile @Nullable Invalidity abort;
   private volatile boolean resumed;
-  private volatile long leaseEndNanos = System.nanoTime();
+  private volatile long contactDeadlineNanos = System.nanoTime();
   private volatile boolean retentionDecided;
   private volatile boolean stopRequested;
   private volatile int roundFindingsCount;
@@ -89,8 +86,7 @@ public final class Attempt {
     this.files = files;
     this.context = context;
     this.roundFindings = new RoundFindingsStore(resolveMarker("."));
-    this.clusterLease =
-        new ClusterLease(files.getDataDirectory().resolveSibling(CLUSTER_LEASE_FILE_NAME));
+
     this.network = new ProxyBackend(context.options(), context.group().next());
   }
 
@@ -98,9 +94,9 @@ public final class Attempt {
   public synchronized List<Endpoint> reservePorts(TrialSettings settings, List<String> portNodes)
       throws IOException {
     selectNetwork(settings);
-    // The lease also frees the ports of a reservation that fails halfway.
+    // The contact timeout also frees the ports of a reservation that fails halfway.
     state = new State(List.of(), null, true);
-    startLease();
+    startContactTimeout();
     List<Endpoint> addresses = new ArrayList<>();
     for (String node : portNodes) {
       addresses.add(network.reserveAddress(node));
@@ -112,15 +108,22 @@ public final class Attempt {
   /** Starts the local processes of {@code plan}, or moves the controller as a newer plan says. */
   public synchronized void applyPlan(AttemptPlan plan) throws IOException {
     requireActive();
-    requireClusterLease();
     AttemptPlan current = state.plan();
+    if (current == null) {
+      clusterLock = createClusterLock(plan);
+      if (clusterLock != null && !clusterLock.tryAcquire()) {
+        throw new IOException(
+            "another attempt on this machine is using cluster "
+                + plan.settings().database().cluster());
+      }
+    }
     if (current == null || plan.controllerGeneration() > current.controllerGeneration()) {
       saveState(new State(state.addresses(), plan, true));
       DurableFiles.replace(resolveMarker(RUNNING_MARKER), new byte[0]);
       if (deployment == null) {
         deployment =
             new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
-        scheduleClusterLeaseCheck();
+
         getDeployment().startProcesses();
       } else {
         if (current != null && hasLocalController(current)) {
@@ -153,14 +156,18 @@ public final class Attempt {
       selectNetwork(plan.settings());
       deployment =
           new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
-      if (context.options().resumeAttempts() && abort == null && clusterLease.allowsRun()) {
+      clusterLock = createClusterLock(plan);
+      if (isResumable() && abort == null) {
         resumed = true;
-        startLease();
-        scheduleClusterLeaseCheck();
+        startContactTimeout();
+
         for (Endpoint address : state.addresses()) {
           network.restoreAddress(address);
         }
         getDeployment().startProcesses();
+      } else if (clusterLock != null && context.options().resumeAttempts()) {
+        suspendAttempt();
+        postponeCleanup();
       } else {
         stopAttempt(false);
       }
@@ -188,64 +195,52 @@ public final class Attempt {
     }
   }
 
-  /**
-   * Writes no file, so it succeeds on a full disk. After the cluster lease has expired, a later
-   * attempt may be running, so the clean-up is deferred to a stop under a new lease.
-   */
+  /** Writes no file, so it succeeds on a full disk. */
   public synchronized void stopAttempt(boolean keepData) throws IOException {
     suspendAttempt();
-    boolean needsCleanup = deployment != null && Files.exists(resolveMarker(RUNNING_MARKER));
-    boolean cleanupDeferred = needsCleanup && !clusterLease.allowsCleanup();
-    if (needsCleanup && !cleanupDeferred) {
-      getDeployment().cleanUpCluster();
+    try {
+      if (clusterLock != null
+          && deployment != null
+          && Files.exists(resolveMarker(RUNNING_MARKER))) {
+        if (!clusterLock.tryAcquire()) {
+          postponeCleanup();
+          return;
+        }
+        getDeployment().cleanUpCluster();
+      }
+      cleanupPending = false;
+      if (!keepData) {
+        DirectoryDeletion.deleteDirectory(files.getDataDirectory());
+      }
+      if (Files.deleteIfExists(resolveMarker(RUNNING_MARKER))) {
+        DurableFiles.syncParent(resolveMarker(RUNNING_MARKER));
+      }
+    } finally {
+      if (clusterLock != null) {
+        clusterLock.release();
+      }
     }
-    if (!keepData) {
-      DirectoryDeletion.deleteDirectory(files.getDataDirectory());
+  }
+
+  /** Returns whether the attempt has stopped, and its {@code cleanup_hook} has yet to run. */
+  public boolean isCleanupPending() {
+    return cleanupPending;
+  }
+
+  synchronized void retryCleanup() throws IOException {
+    if (cleanupPending) {
+      stopAttempt(/* keepData= */ false);
     }
-    if (cleanupDeferred) {
-      LoggerFactory.getLogger(Attempt.class)
-          .warn(
-              "The cluster lease of attempt {} has expired; its cleanup_hook, if any, is deferred until a coordinator or all agents allow it",
-              attemptId);
-      scheduleDeferredCleanup();
-      return;
-    }
-    if (Files.deleteIfExists(resolveMarker(RUNNING_MARKER))) {
-      DurableFiles.syncParent(resolveMarker(RUNNING_MARKER));
-    }
-    clusterLease.releaseLease();
   }
 
-  public void grantClusterLease(Uptime start) throws IOException {
-    State current = state;
-    clusterLease.grantLease(start, /* create= */ current.active() && current.plan() == null);
+  /** Leaves a pending clean-up to the next agent. */
+  public void cancelCleanupRetry() {
+    cleanupPending = false;
   }
 
-  public void renewClusterLease(Uptime start) throws IOException {
-    clusterLease.renewLease(start);
-  }
-
-  public void startLeaseRenewal(List<Endpoint> approvers) throws IOException {
-    DurableFiles.replace(resolveApproversFile(), Json.toBytes(approvers));
-    new UnattendedLeaseRenewal(clusterLease, new Approvers(approvers, context), this::isActive)
-        .scheduleRenewal();
-  }
-
-  public boolean blocksCleanupOf(String otherAttemptId) {
-    return isActive()
-        || (!attemptId.equals(otherAttemptId)
-            && clusterLease.isPresent()
-            && clusterLease.isYoungerThan(ClusterLeaseLimits.RELEASE_AGE));
-  }
-
-  public boolean hasClusterLease() {
-    return clusterLease.isPresent();
-  }
-
-  /** Throws if the cluster lease has expired. */
-  public HookRunner requireHookRunner() throws IOException {
-    requireClusterLease();
-    return getDeployment().getHooks();
+  /** The lock on an attached cluster ends with its owner agent, and so does the attempt. */
+  public synchronized boolean isResumable() {
+    return context.options().resumeAttempts() && clusterLock == null;
   }
 
   public synchronized void retainData(Set<String> processes) throws IOException {
@@ -258,7 +253,7 @@ public final class Attempt {
 
   /** Returns whether a coordinator still polls the attempt, and has yet to decide on its data. */
   public boolean isAwaitingRetention() {
-    return !retentionDecided && leaseEndNanos - System.nanoTime() > 0;
+    return !retentionDecided && contactDeadlineNanos - System.nanoTime() > 0;
   }
 
   /**
@@ -313,10 +308,10 @@ public final class Attempt {
    * After the agent's restart, a controller reports the set-up phase until it has reached the
    * ledger. Its own polls must not keep an attempt alive that has ended on all other machines.
    */
-  public void renewLease() {
+  public void recordContact() {
     AttemptProgress current = progress;
     if (!resumed || current == null || current.phase() != Phase.SETUP) {
-      leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+      contactDeadlineNanos = System.nanoTime() + CONTACT_TIMEOUT.toNanos();
     }
   }
 
@@ -463,43 +458,18 @@ public final class Attempt {
     }
   }
 
-  private void requireClusterLease() throws IOException {
-    if (!clusterLease.allowsRun()) {
-      throw new IOException("the cluster lease of attempt " + attemptId + " has expired");
-    }
+  private @Nullable ClusterLock createClusterLock(AttemptPlan plan) {
+    return plan.settings().database().cluster() != null && hasLocalController(plan)
+        ? new ClusterLock(
+            plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList())
+        : null;
   }
 
-  private Path resolveApproversFile() {
-    return files.getDataDirectory().resolveSibling(APPROVERS_FILE_NAME);
-  }
-
-  private void scheduleDeferredCleanup() throws IOException {
-    AttemptPlan plan = state.plan();
-    if (!cleanupScheduled
-        && plan != null
-        && getDeployment().needsClusterCleanup()
-        && Files.exists(resolveApproversFile())) {
-      cleanupScheduled = true;
-      Endpoint[] agents =
-          Json.fromBytes(Files.readAllBytes(resolveApproversFile()), Endpoint[].class);
-      new DeferredCleanup(this, plan, new Approvers(List.of(agents), context)).scheduleCleanup();
+  private void postponeCleanup() {
+    if (!cleanupPending) {
+      cleanupPending = true;
+      new CleanupRetry(this, Objects.requireNonNull(state.plan()), context).scheduleCleanup();
     }
-  }
-
-  private void scheduleClusterLeaseCheck() {
-    if (state.active() && clusterLease.isPresent()) {
-      BlockingTasks.scheduleTask(
-          "checking the cluster lease of " + attemptId,
-          CLUSTER_LEASE_CHECK_INTERVAL,
-          this::checkClusterLease);
-    }
-  }
-
-  private synchronized void checkClusterLease() throws IOException {
-    if (state.active() && !clusterLease.allowsRun()) {
-      stopAttempt(false);
-    }
-    scheduleClusterLeaseCheck();
   }
 
   private void saveState(State newState) throws IOException {
@@ -507,18 +477,20 @@ public final class Attempt {
     state = newState;
   }
 
-  private void startLease() throws IOException {
-    renewLease();
-    checkLease();
+  private void startContactTimeout() throws IOException {
+    recordContact();
+    checkContactTimeout();
   }
 
-  private synchronized void checkLease() throws IOException {
-    long remainingNanos = leaseEndNanos - System.nanoTime();
+  private synchronized void checkContactTimeout() throws IOException {
+    long remainingNanos = contactDeadlineNanos - System.nanoTime();
     if (state.active() && remainingNanos <= 0) {
       stopAttempt(false);
     } else if (state.active()) {
       BlockingTasks.scheduleTask(
-          "checking the lease of " + attemptId, Duration.ofNanos(remainingNanos), this::checkLease);
+          "checking the contact timeout of " + attemptId,
+          Duration.ofNanos(remainingNanos),
+          this::checkContactTimeout);
     }
   }
 }

@@ -180,19 +180,9 @@ public final class Deployment {
         .join();
   }
 
-  /** An attached cluster is restored by the agent that hosts the controller or has run a hook. */
-  boolean needsClusterCleanup() {
-    return plan.settings().database().cluster() != null
-        && (hooks.hasStartedHook()
-            || processes.values().stream()
-                .anyMatch(process -> process.getRole() == Role.CONTROLLER));
-  }
-
   void cleanUpCluster() {
-    if (needsClusterCleanup()) {
-      hooks.runCleanupHook(
-          LocalConfiguration.load(options.localConfigurationFile()), plan.settings());
-    }
+    hooks.runCleanupHook(
+        LocalConfiguration.load(options.localConfigurationFile()), plan.settings());
   }
 
   public DatabaseAccess getDatabase() {

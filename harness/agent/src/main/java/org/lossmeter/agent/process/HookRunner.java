@@ -2,15 +2,14 @@ package org.lossmeter.agent.process;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.commons.io.file.PathUtils;
-import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
@@ -19,6 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one attempt's hooks, whose command lines come from the local configuration. Thread-safe. */
 public final class HookRunner {
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+
   /** Other names could change what a hook executes; LOSSMETER_OPTS, for one, holds JVM options. */
   private static final Set<String> VARIABLE_NAMES =
       Set.of("step", "targets", "addresses", "cluster");
@@ -70,8 +71,7 @@ public final class HookRunner {
       return;
     }
     HookRunner runner = new HookRunner(attemptId, logFile, watchdog);
-    BlockingTasks.scheduleTask(
-        "stopping the cleanup_hook", ClusterLeaseLimits.CLEANUP_TIMEOUT, runner::stopHooks);
+    BlockingTasks.scheduleTask("stopping the cleanup_hook", CLEANUP_TIMEOUT, runner::stopHooks);
     try {
       runner.runHook(
           configuration,
@@ -81,11 +81,6 @@ public final class HookRunner {
       LoggerFactory.getLogger(HookRunner.class)
           .warn("The cleanup_hook of attempt {} failed: {}", attemptId, e.getMessage());
     }
-  }
-
-  /** Returns whether this agent has started a hook for the attempt, also before its own restart. */
-  public boolean hasStartedHook() {
-    return Files.exists(logFile);
   }
 
   /** Kills the hooks that are still running, and refuses new ones. */

@@ -19,6 +19,7 @@ import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.attempt.ClusterLock;
 import org.lossmeter.agent.attempt.Deployment;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
@@ -31,6 +32,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.control.CampaignManifestStore;
+import org.lossmeter.control.ClusterOwnership;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
@@ -55,16 +57,14 @@ public final class AgentService implements AgentApi {
   private final Path generationFile;
   private final CampaignManifestStore campaignManifests;
   private final ClaimTracker claims = new ClaimTracker();
-  private final LeaseHolderStore leaseHolders;
-  private final LeaseHolderStore cleanupHolders;
+  private final ClusterAssignmentStore clusterAssignments;
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
     campaignManifests = new CampaignManifestStore(options.dataDirectory());
-    leaseHolders = new LeaseHolderStore(options.dataDirectory().resolve("lease-holders.json"));
-    cleanupHolders = new LeaseHolderStore(options.dataDirectory().resolve("cleanup-holders.json"));
+    clusterAssignments = new ClusterAssignmentStore(options.dataDirectory());
     generationFile = options.dataDirectory().resolve("generation.json");
     highestGeneration =
         Files.exists(generationFile)
@@ -160,99 +160,23 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> grantClusterLease(
-      long generation, String attemptId, Uptime start) {
-    return runAsync(
-        () -> checkGeneration(generation).getAttempt(attemptId).grantClusterLease(start));
-  }
-
-  @Override
-  public CompletableFuture<Void> renewClusterLease(
-      long generation, String attemptId, Uptime start) {
-    return runAsync(
-        () -> checkGeneration(generation).getAttempt(attemptId).renewClusterLease(start));
-  }
-
-  @Override
-  public CompletableFuture<Void> setLeaseApprovers(
-      long generation, String attemptId, List<Endpoint> inventory) {
-    return runAsync(
-        () -> checkGeneration(generation).getAttempt(attemptId).startLeaseRenewal(inventory));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> approveLeaseRenewal() {
-    return callAsync(claims::approveLeaseRenewal);
-  }
-
-  @Override
-  public CompletableFuture<Duration> getLeaseApprovalAge() {
-    return callAsync(claims::getApprovalAge);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> allowsCleanup(String attemptId) {
-    return callAsync(() -> isIdleExceptFor(attemptId));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> approveCleanup(
-      String attemptId, Endpoint holder, List<Endpoint> approvers) {
-    return callAsync(
-        () -> {
-          // A coordinator that prepares an attempt after the check must find the holder listed.
-          synchronized (cleanupHolders) {
-            boolean approved =
-                isIdleExceptFor(attemptId)
-                    && Set.copyOf(approvers).containsAll(leaseHolders.listHolders());
-            if (approved) {
-              cleanupHolders.addHolders(List.of(holder));
-            }
-            return approved;
-          }
-        });
-  }
-
-  @Override
-  public CompletableFuture<List<Endpoint>> listCleanupHolders() {
-    return callAsync(cleanupHolders::listHolders);
-  }
-
-  @Override
-  public CompletableFuture<Void> addLeaseHolders(long generation, List<Endpoint> holders) {
-    return runAsync(
-        () -> {
-          checkGeneration(generation);
-          try {
-            leaseHolders.addHolders(holders);
-          } finally {
-            cleanupHolders.removeHolders(holders);
-          }
-        });
-  }
-
-  @Override
-  public CompletableFuture<Void> removeLeaseHolders(long generation, List<Endpoint> holders) {
-    return runAsync(
-        () -> {
-          checkGeneration(generation);
-          leaseHolders.removeHolders(holders);
-        });
-  }
-
-  @Override
-  public CompletableFuture<List<Endpoint>> listLeaseHolders() {
-    return callAsync(leaseHolders::listHolders);
-  }
-
-  @Override
-  public CompletableFuture<List<String>> listClusterLeases() {
+  public CompletableFuture<ClusterOwnership> getClusterOwnership(String clusterName) {
     return callAsync(
         () ->
-            attempts.listAttempts().stream()
-                .filter(Attempt::hasClusterLease)
-                .map(attempt -> attempt.getListing().attemptId())
-                .toList());
+            new ClusterOwnership(
+                getCluster(clusterName).owner(), clusterAssignments.getAssignment(clusterName)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> assignCluster(
+      String clusterName, ClusterOwnership.Assignment assignment) {
+    return callAsync(
+        () -> {
+          boolean cleanedUp = checkGeneration(assignment.generation()).cleanUpCluster(clusterName);
+          clusterAssignments.mergeAssignment(clusterName, assignment);
+          return cleanedUp
+              && (!assignment.self() || ClusterLock.isFree(getCluster(clusterName).nodes()));
+        });
   }
 
   @Override
@@ -314,7 +238,7 @@ public final class AgentService implements AgentApi {
     return callAsync(
         () -> {
           Attempt attempt = attempts.getAttempt(attemptId);
-          attempt.renewLease();
+          attempt.recordContact();
           return attempt.getStatus();
         });
   }
@@ -394,7 +318,8 @@ public final class AgentService implements AgentApi {
         () ->
             attempts
                 .getAttempt(attemptId)
-                .requireHookRunner()
+                .getDeployment()
+                .getHooks()
                 .runHook(
                     LocalConfiguration.load(options.localConfigurationFile()), hook, variables));
   }
@@ -470,10 +395,12 @@ public final class AgentService implements AgentApi {
     return runAsync(() -> attempts.getAttempt(attemptId).commitRecording(checksums));
   }
 
-  private boolean isIdleExceptFor(String attemptId) {
-    return !claims.hasCoordinator()
-        && attempts.listAttempts().stream()
-            .noneMatch(attempt -> attempt.blocksCleanupOf(attemptId));
+  private AttachedCluster getCluster(String clusterName) throws IOException {
+    return Optional.ofNullable(
+            LocalConfiguration.load(options.localConfigurationFile()).clusters().get(clusterName))
+        .orElseThrow(
+            () ->
+                new IOException("the local configuration has no cluster \"" + clusterName + "\""));
   }
 
   /** Deletes the copies of the campaigns that {@code latest} supersedes. */

@@ -22,6 +22,7 @@ import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.settings.AttemptPlan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,11 +80,29 @@ public final class AttemptRegistry {
 
   void deleteAttempt(String attemptId) throws IOException {
     stopAttempt(attemptId, false);
+    if (findAttempt(attemptId).filter(Attempt::isCleanupPending).isPresent()) {
+      throw new IOException("attempt " + attemptId + " has yet to run its cleanup_hook");
+    }
     attempts.remove(attemptId);
     // A set-up that failed on a full disk may have left a directory without an entry.
     if (attemptId.matches(OfflineAttempts.ID_PATTERN)) {
       FileUtils.deleteDirectory(directory.resolve(attemptId).toFile());
     }
+  }
+
+  /** Stops the attempts on the cluster, and returns whether none awaits its clean-up. */
+  boolean cleanUpCluster(String clusterName) throws IOException {
+    boolean cleanedUp = true;
+    for (Attempt attempt : listAttempts()) {
+      AttemptPlan plan = attempt.getListing().plan();
+      if (plan != null
+          && clusterName.equals(plan.settings().database().cluster())
+          && (attempt.isActive() || attempt.isCleanupPending())) {
+        attempt.stopAttempt(/* keepData= */ true);
+        cleanedUp &= !attempt.isCleanupPending();
+      }
+    }
+    return cleanedUp;
   }
 
   /** Measures the stopped attempts that meet {@code condition}, and returns the newest first. */
@@ -137,12 +156,13 @@ public final class AttemptRegistry {
   }
 
   private void shutDownAttempt(Attempt attempt) throws IOException {
-    if (context.options().resumeAttempts() || !attempt.isActive()) {
+    if (attempt.isResumable() || !attempt.isActive()) {
       // For an inactive attempt, this only waits for a stop that is still deleting its data.
       attempt.suspendAttempt();
     } else {
       attempt.stopAttempt(false);
     }
+    attempt.cancelCleanupRetry();
   }
 
   /** One damaged attempt must not keep the agent from serving the recordings of all others. */

@@ -83,7 +83,7 @@ public final class AttemptAgents {
     return runOperation(recipients, api -> api.startAttempt(fleet.getGeneration(), plan));
   }
 
-  /** Also renews the attempt's leases. */
+  /** Also keeps the agents from stopping the attempt for lack of contact. */
   Replies<AttemptStatus> pollStatuses() {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
   }

@@ -110,10 +110,7 @@ final class AttemptMonitor {
   AttemptPoll pollStatuses() throws IOException {
     Replies<AttemptStatus> replies = agents.pollStatuses();
     context.fleet().requireControl();
-    AttemptPlan plan = supervisor.getPlan();
-    if (plan.settings().database().cluster() != null) {
-      context.fleet().getClusterLeases().renewLeases(plan.attemptId(), replies.values().keySet());
-    }
+
     state.findings.copyNewVersions(replies.values(), agents::listRoundFindings);
     state.recordStatuses(replies.values(), getControllerAgent());
     unknownToAgents =

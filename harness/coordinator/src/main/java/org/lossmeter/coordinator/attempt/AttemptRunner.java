@@ -50,7 +50,7 @@ import org.lossmeter.settings.TrialSettings;
 public final class AttemptRunner {
   private static final String TOKEN_FILE_NAME = "database.token";
   private static final String CERTIFICATE_FILE_NAME = "database.pem";
-  private static final long LEASE_RENEWAL_SECONDS = 10;
+  private static final long CONTACT_INTERVAL_SECONDS = 10;
 
   /** Bounds the heap and the transfer threads when hundreds of attempts end together. */
   private static final Semaphore COLLECTION_PERMITS = new Semaphore(8, /* fair= */ true);
@@ -105,7 +105,8 @@ public final class AttemptRunner {
     }
     return followAttempt(
         plan,
-        InvalidityRules.describeLostAgents("the attempt's agents restarted, or its leases expired"),
+        InvalidityRules.describeLostAgents(
+            "the attempt's agents restarted, or stopped it for lack of contact"),
         listener);
   }
 
@@ -127,7 +128,7 @@ public final class AttemptRunner {
     }
   }
 
-  /** Ends the processes. On an unreachable machine they end when their lease expires. */
+  /** Ends the processes. On an unreachable machine they end after 60 s without contact. */
   public void stopProcesses(DataRetention retention, TrialResult result, boolean lossExpected)
       throws IOException {
     Map<String, Long> bytesByProcess = new HashMap<>();
@@ -201,7 +202,7 @@ public final class AttemptRunner {
     if (clusterName == null) {
       return Certificates.addCertificate(plan);
     }
-    context.fleet().getClusterLeases().grantLeases(info.attemptId(), plan.getAgents());
+
     // Each agent refuses a plan whose nodes differ from its own configuration.
     AttachedCluster cluster = context.localConfiguration().clusters().get(clusterName);
     return cluster != null
@@ -259,7 +260,7 @@ public final class AttemptRunner {
     } else {
       placement.processesByAgent().keySet().forEach(context.fleet()::recordSuccess);
     }
-    while (!COLLECTION_PERMITS.tryAcquire(LEASE_RENEWAL_SECONDS, TimeUnit.SECONDS)) {
+    while (!COLLECTION_PERMITS.tryAcquire(CONTACT_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
       agents.pollStatuses();
     }
     try {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
-import org.lossmeter.control.ClusterLeaseLimits;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -19,6 +18,7 @@ import org.lossmeter.settings.AttemptPlan;
  */
 public final class AttemptSupervisor {
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration OWNER_TIMEOUT = Duration.ofMinutes(4);
 
   private final AttemptDeadline deadline;
   private final RecentFaults recentFaults = new RecentFaults();
@@ -113,11 +113,12 @@ public final class AttemptSupervisor {
     return plan.settings().database().cluster() != null;
   }
 
-  /** The controller of an unreachable agent can finish until its cluster lease expires. */
+  /**
+   * The controller of an unreachable agent can finish without the coordinator, so it gets longer.
+   */
   private boolean isControllerStopped(AttemptPoll poll, Duration elapsed) {
     Endpoint agent = AttemptPlans.getControllerAgent(plan);
-    Duration timeout =
-        poll.statuses().containsKey(agent) ? CONTROLLER_TIMEOUT : ClusterLeaseLimits.MAX_RUN_AGE;
+    Duration timeout = poll.statuses().containsKey(agent) ? CONTROLLER_TIMEOUT : OWNER_TIMEOUT;
     return controllerMissingSince != null
         && elapsed.minus(controllerMissingSince).compareTo(timeout) > 0
         && poll.lostAgents().contains(agent);

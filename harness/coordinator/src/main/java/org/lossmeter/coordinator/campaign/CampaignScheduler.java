@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
@@ -61,7 +62,7 @@ public final class CampaignScheduler {
       } while (recovery.adoptLateAttempts());
     }
     context.getFleet().requireControl();
-    context.getFleet().getClusterLeases().finishRun();
+    context.getFleet().getClusterOwners().releaseClusters();
     CampaignResult result = publisher.publishFinalResult();
     CampaignManifest.Status status = decideStatus();
     if (status == CampaignManifest.Status.DEADLINE_REACHED && !context.getFleet().isLocal()) {
@@ -138,8 +139,11 @@ public final class CampaignScheduler {
 
   private void startTrials(List<CampaignTrial> trials) throws IOException {
     // A campaign with an attached cluster runs one attempt at a time, so none is running here.
-    if (trials.stream().anyMatch(trial -> trial.settings().database().cluster() != null)
-        && !context.getFleet().getClusterLeases().tryAcquireCluster()) {
+    Optional<String> clusterName =
+        trials.stream().findFirst().map(trial -> trial.settings().database().cluster());
+    Optional<Endpoint> owner =
+        clusterName.flatMap(context.getFleet().getClusterOwners()::tryAcquireCluster);
+    if (clusterName.isPresent() && owner.isEmpty()) {
       return;
     }
     List<Placement> placements =
@@ -151,8 +155,9 @@ public final class CampaignScheduler {
     }
     Map<AttemptInfo, Placement> attempts = new LinkedHashMap<>();
     for (int index = 0; index < placements.size(); index++) {
-      attempts.put(
-          running.planAttempt(trials.get(index), placements.get(index)), placements.get(index));
+      Placement placement =
+          owner.map(placements.get(index)::moveController).orElse(placements.get(index));
+      attempts.put(running.planAttempt(trials.get(index), placement), placement);
     }
     attempts.keySet().forEach(manifests::addOpenAttempt);
     manifests.publishManifest(CampaignManifest.Status.OPEN);

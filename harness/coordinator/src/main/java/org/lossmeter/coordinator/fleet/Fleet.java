@@ -28,6 +28,7 @@ import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Resources;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.NetworkCapacity;
 
 /** The agents of one run, served by a fixed number of threads. Thread-safe. */
@@ -41,26 +42,25 @@ public final class Fleet implements Closeable {
   private final Closeable connections;
   private final @Nullable LocalAgent localAgent;
   private final Heartbeats heartbeats;
-  private final ClusterLeases clusterLeases;
+  private final ClusterOwners clusterOwners;
 
   private Fleet(
       Map<Endpoint, AgentClient> clients,
       Closeable connections,
       @Nullable LocalAgent localAgent,
-      NetworkCapacity network,
+      FleetOptions options,
       Consumer<String> log) {
-    this.reservations = new Reservations(network);
+    this.reservations = new Reservations(options.network());
     clients.forEach((agent, client) -> machines.put(agent, new Machine(agent, client)));
     this.connections = connections;
     this.localAgent = localAgent;
     this.heartbeats = new Heartbeats(machines.values(), reservations, log);
-    // A local agent is the run's only one, and cleans up before it serves a later attempt.
-    this.clusterLeases =
-        new ClusterLeases(
-            localAgent == null ? listAgents() : List.of(),
+    this.clusterOwners =
+        new ClusterOwners(
+            listAgents(),
             this::callApis,
             heartbeats::getGeneration,
-            System::nanoTime,
+            LocalConfiguration.load(options.localConfigurationFile()),
             log);
   }
 
@@ -167,8 +167,8 @@ public final class Fleet implements Closeable {
     return localAgent != null && !localAgent.isAlive();
   }
 
-  public ClusterLeases getClusterLeases() {
-    return clusterLeases;
+  public ClusterOwners getClusterOwners() {
+    return clusterOwners;
   }
 
   public Reservations getReservations() {
@@ -204,7 +204,7 @@ public final class Fleet implements Closeable {
           }
         },
         agent,
-        options.network(),
+        options,
         log);
   }
 
@@ -249,7 +249,7 @@ public final class Fleet implements Closeable {
           clients.values().forEach(AgentClient::close);
           EventLoops.shutDownGroup(group);
         };
-    return new Fleet(clients, connections, /* localAgent= */ null, options.network(), log);
+    return new Fleet(clients, connections, /* localAgent= */ null, options, log);
   }
 
   private <T> Replies<T> callApis(

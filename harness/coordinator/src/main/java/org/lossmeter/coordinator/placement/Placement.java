@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.placement;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,22 @@ public record Placement(
   /** Returns the agents whose processes handle every write. */
   public List<Endpoint> listDataPathAgents() {
     return listAgents(role -> role == Role.DATABASE || role == Role.WORKER);
+  }
+
+  /** Returns this placement with its controller on {@code agent}. */
+  public Placement moveController(Endpoint agent) {
+    Map<Endpoint, List<ProcessDemand>> moved = new LinkedHashMap<>();
+    processesByAgent.forEach(
+        (current, processes) -> {
+          for (ProcessDemand process : processes) {
+            moved
+                .computeIfAbsent(
+                    process.role() == Role.CONTROLLER ? agent : current,
+                    absent -> new ArrayList<>())
+                .add(process);
+          }
+        });
+    return new Placement(moved, traffic, undersized);
   }
 
   public Map<Endpoint, Resources> sumResourcesByAgent() {

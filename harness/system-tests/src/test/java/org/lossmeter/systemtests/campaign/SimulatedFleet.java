@@ -135,7 +135,7 @@ final class SimulatedFleet implements AutoCloseable {
     EventLoops.shutDownGroup(group);
   }
 
-  /** Stops every attempt, as the expiry of its lease does. */
+  /** Stops every attempt, as its contact timeout does. */
   void stopAttempts() throws IOException {
     for (AttemptRegistry registry : registries.values()) {
       for (Attempt attempt : registry.listAttempts()) {

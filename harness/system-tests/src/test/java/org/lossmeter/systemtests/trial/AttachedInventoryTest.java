@@ -10,21 +10,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.Credentials;
-import org.lossmeter.process.Uptime;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** Attaches to a cluster through an agent of an inventory. */
 @Tag("extended")
 class AttachedInventoryTest {
+  private static final List<String> SETTINGS =
+      List.of(
+          "database.type=redis",
+          "database.cluster=staging",
+          "replication.mode=async",
+          "replication.ack_point=receive",
+          "failover.detection_timeout=1s",
+          "fault.type=none");
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -48,25 +56,22 @@ class AttachedInventoryTest {
   }
 
   @Test
-  void renewsTheLeaseAndRunsADeferredCleanupHookOnce() throws Exception {
+  void secondTrialOnTheOwnersMachineWaitsForTheCleanupOfTheFirst() throws Exception {
     AdapterContractTest.assumeInstalled("redis");
     try (RedisDeployment deployment = new RedisDeployment(directory)) {
       deployment.startServers();
-      try (LossmeterProcess agent = startAgent(deployment)) {
-        List<String> arguments = listTrialArguments(agent);
-        arguments.addAll(List.of("load.duration=5m", "load.rate=100"));
-        try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
-          trial.process.awaitStderr("writing to");
-          Path leaseFile = findLeaseFile();
-          assertThat(leaseFile).exists();
-          String grant = Files.readString(leaseFile);
-          trial.process.waitUntil(() -> !Files.readString(leaseFile).equals(grant));
+      try (LossmeterProcess agent = startAgent(deployment);
+          RunningTrial first = startLongTrial(agent)) {
+        List<String> arguments =
+            new ArrayList<>(List.of("trial", "--output=second", "--local-config=local.yaml"));
+        SETTINGS.forEach(setting -> arguments.addAll(List.of("--set", setting)));
+        try (LossmeterProcess second = new LossmeterProcess(directory, arguments)) {
+          second.awaitStderr("Waiting for cluster staging");
+          assertThat(directory.resolve("restored")).doesNotExist();
 
-          // A lease of an earlier boot has expired. The next renewal is not due for 10 s.
-          DurableFiles.replace(leaseFile, Json.toBytes(new Uptime("earlier", 0)));
-          agent.awaitStderr("is deferred");
-          trial.awaitResult(4);
+          first.process.getHandle().destroy();
 
+          second.awaitStderr("Starting");
           assertThat(directory.resolve("restored")).hasContent("staging");
         }
       }
@@ -74,62 +79,73 @@ class AttachedInventoryTest {
   }
 
   @Test
-  void agentRenewsTheLeaseAfterTheCoordinatorsDeath() throws Exception {
+  void trialFinishesWithoutItsCoordinatorBesideAnUnreachableAgent() throws Exception {
     AdapterContractTest.assumeInstalled("redis");
-    try (RedisDeployment deployment = new RedisDeployment(directory)) {
+    try (RedisDeployment deployment = new RedisDeployment(directory);
+        Socket unreachable = new Socket()) {
       deployment.startServers();
+      unreachable.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       try (LossmeterProcess agent = startAgent(deployment)) {
         List<String> arguments = listTrialArguments(agent);
-        arguments.addAll(List.of("load.duration=10m", "load.rate=100"));
+        Path inventory = directory.resolve("inventory.yaml");
+        String owner = Files.readString(inventory).split("\"", -1)[1];
+        Files.write(
+            inventory,
+            Json.toBytes(
+                Map.of("hosts", List.of("127.0.0.1:" + unreachable.getLocalPort(), owner))));
+        Path configuration = directory.resolve("local.yaml");
+        Files.writeString(
+            configuration,
+            Files.readString(configuration)
+                .replace("cleanup_hook:", "owner: " + owner + "\n    cleanup_hook:"));
+        arguments.addAll(List.of("load.duration=10s", "load.rate=100"));
         try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
           trial.process.awaitStderr("writing to");
           trial.process.killProcess();
         }
-        Path leaseFile = findLeaseFile();
-        Uptime exit = Uptime.readClock();
-        DurableFiles.replace(
-            leaseFile, Json.toBytes(new Uptime(exit.bootId(), exit.millis() - 120_000)));
 
-        agent.waitUntil(
-            () ->
-                Json.fromBytes(Files.readAllBytes(leaseFile), Uptime.class).millis()
-                    > exit.millis());
-        assertThat(directory.resolve("restored")).doesNotExist();
+        agent.waitUntil(() -> Files.exists(findAttemptDirectory().resolve("recording/SHA256SUMS")));
+        agent.getHandle().destroy();
+        agent.awaitExit(143);
       }
+      assertThat(directory.resolve("restored")).hasContent("staging");
     }
   }
 
-  @Test
-  void rebootedAgentCleansUpWithoutACoordinator() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartedOwnerCleansUpWithoutACoordinator(boolean nodesReachable) throws Exception {
     AdapterContractTest.assumeInstalled("redis");
-    try (RedisDeployment deployment = new RedisDeployment(directory);
-        Socket reservation = new Socket()) {
+    try (RedisDeployment deployment = new RedisDeployment(directory)) {
       deployment.startServers();
-      reservation.setReuseAddress(true);
-      reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      try (LossmeterProcess agent = startAgent(deployment, reservation.getLocalPort())) {
-        List<String> arguments = listTrialArguments(agent);
-        arguments.addAll(List.of("load.duration=10m", "load.rate=100"));
-        try (RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new))) {
-          trial.process.awaitStderr("writing to");
-          trial.process.killProcess();
-        }
+      try (LossmeterProcess agent = startAgent(deployment);
+          RunningTrial trial = startLongTrial(agent)) {
+        trial.process.killProcess();
         agent.killProcess();
       }
-      Path leaseFile = findLeaseFile();
-      DurableFiles.replace(leaseFile, Json.toBytes(new Uptime("earlier", 0)));
       assertThat(directory.resolve("restored")).doesNotExist();
+      if (!nodesReachable) {
+        deployment.stopServers();
+      }
 
-      try (LossmeterProcess agent = startAgent(deployment, reservation.getLocalPort())) {
-        agent.waitUntil(() -> !Files.exists(leaseFile));
+      try (LossmeterProcess agent = startAgent(deployment)) {
+        agent.waitUntil(() -> !Files.exists(findAttemptDirectory().resolve("private/running")));
         assertThat(directory.resolve("restored")).hasContent("staging");
       }
     }
   }
 
-  private Path findLeaseFile() throws IOException {
+  private RunningTrial startLongTrial(LossmeterProcess agent) throws Exception {
+    List<String> arguments = listTrialArguments(agent);
+    arguments.addAll(List.of("load.duration=10m", "load.rate=100"));
+    RunningTrial trial = new RunningTrial(directory, arguments.toArray(String[]::new));
+    trial.process.awaitStderr("writing to");
+    return trial;
+  }
+
+  private Path findAttemptDirectory() throws IOException {
     try (Stream<Path> attempts = Files.list(directory.resolve("agent/attempts"))) {
-      return attempts.findFirst().orElseThrow().resolve("cluster-lease.json");
+      return attempts.findFirst().orElseThrow();
     }
   }
 
@@ -139,23 +155,13 @@ class AttachedInventoryTest {
     Files.writeString(
         directory.resolve("inventory.yaml"),
         agent.readStdout().replaceFirst(".* on (.*)\\.", "hosts: [\"$1\"]"));
-    return new ArrayList<>(
-        List.of(
-            "--inventory=inventory.yaml",
-            "--credentials=credentials",
-            "database.type=redis",
-            "database.cluster=staging",
-            "replication.mode=async",
-            "replication.ack_point=receive",
-            "failover.detection_timeout=1s",
-            "fault.type=none"));
+    List<String> arguments =
+        new ArrayList<>(List.of("--inventory=inventory.yaml", "--credentials=credentials"));
+    arguments.addAll(SETTINGS);
+    return arguments;
   }
 
   private LossmeterProcess startAgent(RedisDeployment deployment) throws IOException {
-    return startAgent(deployment, 0);
-  }
-
-  private LossmeterProcess startAgent(RedisDeployment deployment, int port) throws IOException {
     if (!Files.exists(directory.resolve("credentials"))) {
       Credentials.generate(directory.resolve("credentials"));
     }
@@ -176,7 +182,7 @@ class AttachedInventoryTest {
         directory,
         "agent",
         "--data-directory=agent",
-        "--listen=127.0.0.1:" + port,
+        "--listen=127.0.0.1:0",
         "--credentials=credentials",
         "--local-config=local.yaml");
   }

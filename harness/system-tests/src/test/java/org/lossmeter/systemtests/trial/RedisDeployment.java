@@ -74,6 +74,10 @@ final class RedisDeployment implements AutoCloseable {
 
   @Override
   public void close() {
+    stopServers();
+  }
+
+  void stopServers() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 

@@ -1,0 +1,265 @@
+package org.lossmeter.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.agent.attempt.ClusterLock;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
+import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AgentClient;
+import org.lossmeter.control.ClusterOwnership.Assignment;
+import org.lossmeter.control.Credentials;
+import org.lossmeter.network.LoopbackPlans;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+/** The agent that runs the controller and the hooks of an attempt on an attached cluster. */
+class ClusterOwnerTest extends AgentFixture {
+  private static final String SECOND_ATTEMPT_ID = "f".repeat(16);
+  private static final TrialSettings ATTACHED_SETTINGS =
+      SettingsLoader.load(
+          null, List.of("seed=1", "database.cluster=staging", "fault.type=none"), 2);
+
+  /** Nothing dials these addresses, which give each test a lock of its own. */
+  private final List<Endpoint> nodes =
+      IntStream.rangeClosed(1, 3)
+          .mapToObj(
+              index ->
+                  new Endpoint(
+                      AgentOptions.LOOPBACK_HOST,
+                      ThreadLocalRandom.current().nextInt(20_000 * index - 10_000, 20_000 * index)))
+          .toList();
+
+  private Path configuration;
+  private Path hookLog;
+
+  @BeforeEach
+  void startAttemptAndRunFaultHook() throws IOException {
+    hookLog = directory.resolve("hooks.log");
+    Files.writeString(directory.resolve("password"), "unused\n");
+    configuration =
+        Files.write(
+            directory.resolve("local.yaml"),
+            Json.toBytes(
+                Map.of(
+                    "clusters",
+                    Map.of(
+                        "staging",
+                        Map.of(
+                            "nodes",
+                            nodes,
+                            "password_file",
+                            "password",
+                            "cleanup_hook",
+                            "cleanup")),
+                    "hooks",
+                    Map.of(
+                        "fault",
+                        createLogCommand("fault"),
+                        "cleanup",
+                        createLogCommand("cleanup")))));
+    startConfiguredAgent();
+    startAttachedAttempt(api, ATTEMPT_ID, /* runsController= */ true);
+    api.runHook(ATTEMPT_ID, "fault", Map.of()).join();
+  }
+
+  @Test
+  void stopCleansUpOnceAndReleasesTheLock() throws IOException {
+    assertThat(ClusterLock.isFree(nodes)).isFalse();
+
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    assertThat(assignCluster()).isTrue();
+    api.deleteAttempt(GENERATION, ATTEMPT_ID).join();
+
+    assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void stoppedAttemptRunsNoHook() {
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, "fault", Map.of())::join)
+        .hasMessageContaining("has been stopped");
+    assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void assignmentCleansUpAnAbandonedAttemptAndOutlastsARestart() throws IOException {
+    Endpoint expectedOwner = server.getEndpoint();
+
+    assertThat(assignCluster()).isTrue();
+
+    assertThat(hookLog).hasContent("fault\ncleanup");
+    server.close();
+    startConfiguredAgent();
+    assertThat(api.getClusterOwnership("staging").join().assignment())
+        .isEqualTo(new Assignment(GENERATION, expectedOwner, true));
+  }
+
+  @Test
+  void fencedCoordinatorCausesNoCleanup() {
+    api.claim(GENERATION + 1).join();
+
+    assertThatThrownBy(() -> assignCluster()).hasMessageContaining("is fenced");
+    assertThat(hookLog).hasContent("fault");
+  }
+
+  @Test
+  void secondAttemptIsRefusedAndCleansUpNothing() {
+    assertThatThrownBy(
+            () -> startAttachedAttempt(api, SECOND_ATTEMPT_ID, /* runsController= */ true))
+        .hasMessageContaining("is using cluster staging");
+
+    api.stopAttempt(GENERATION, SECOND_ATTEMPT_ID, false).join();
+    assertThat(hookLog).hasContent("fault");
+  }
+
+  @Test
+  void agentWithoutTheControllerTakesNoLockAndCleansUpNothing() {
+    startAttachedAttempt(api, SECOND_ATTEMPT_ID, /* runsController= */ false);
+
+    api.stopAttempt(GENERATION, SECOND_ATTEMPT_ID, false).join();
+
+    assertThat(hookLog).hasContent("fault");
+  }
+
+  @Test
+  void shutdownCleansUp() throws IOException {
+    server.close();
+
+    assertThat(hookLog).hasContent("fault\ncleanup");
+    startConfiguredAgent();
+    assertThat(api.getAttempt(ATTEMPT_ID).join().active()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartedAgentCleansUpWithoutACoordinator(boolean nodesReachable) throws IOException {
+    if (!nodesReachable) {
+      Files.createFile(directory.resolve(FakeAdapter.UNREACHABLE_FILE));
+    }
+
+    restartAsAfterACrash();
+
+    assertThat(api.getAttempt(ATTEMPT_ID).join().active()).isFalse();
+    waitUntil(() -> !Files.exists(getRunningMarker()));
+    assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void restartedAgentWaitsWhileAnUnrelatedRunUsesTheCluster() throws IOException {
+    awaitPostponedCleanup();
+    assertThat(hookLog).hasContent("fault");
+
+    Files.delete(directory.resolve(FakeAdapter.BUSY_FILE));
+
+    waitUntil(() -> !Files.exists(getRunningMarker()));
+    assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void postponedCleanupPrecedesTheNextAttempt() throws IOException {
+    awaitPostponedCleanup();
+
+    assertThat(assignCluster()).isTrue();
+
+    assertThat(hookLog).hasContent("fault\ncleanup");
+  }
+
+  @Test
+  void postponedCleanupWaitsForTheLockOfAnotherAgentOnTheMachine() throws IOException {
+    awaitPostponedCleanup();
+    Credentials credentials = Credentials.loadToken(directory.resolve("token"));
+    AgentOptions options =
+        AgentOptions.createLocal(directory.resolve("other agent"), configuration);
+    try (AgentServer other = new AgentServer(options, credentials, group);
+        AgentClient otherClient = new AgentClient(other.getEndpoint(), credentials, group)) {
+      startAttachedAttempt(otherClient.getApi(), SECOND_ATTEMPT_ID, /* runsController= */ true);
+
+      assertThat(assignCluster()).isFalse();
+      assertThatThrownBy(api.deleteAttempt(GENERATION, ATTEMPT_ID)::join)
+          .hasMessageContaining("cleanup_hook");
+      assertThat(hookLog).hasContent("fault");
+    }
+
+    assertThat(assignCluster()).isTrue();
+    assertThat(hookLog).hasContent("fault\ncleanup\ncleanup");
+  }
+
+  /** Waits until the restarted agent starts its second check of a cluster that is in use. */
+  private void awaitPostponedCleanup() throws IOException {
+    Files.createFile(directory.resolve(FakeAdapter.BUSY_FILE));
+    Path queryLog = Files.createFile(directory.resolve(FakeAdapter.QUERY_LOG_FILE));
+    restartAsAfterACrash();
+    waitUntil(
+        () ->
+            Collections.frequency(Files.readAllLines(queryLog), APPENDER) > 1
+                || !Files.exists(getRunningMarker()));
+  }
+
+  /** An embedded agent cannot be killed, so this undoes the clean-up of its shutdown. */
+  private void restartAsAfterACrash() throws IOException {
+    server.close();
+    Files.createFile(getRunningMarker());
+    Files.writeString(hookLog, "fault\n");
+    startConfiguredAgent();
+  }
+
+  /** The controller's class is not on this module's class path, so its process exits at once. */
+  private void startAttachedAttempt(AgentApi agent, String attemptId, boolean runsController) {
+    List<Endpoint> addresses =
+        agent
+            .prepareAttempt(GENERATION, attemptId, ATTACHED_SETTINGS, List.of("controller"))
+            .join();
+    AttemptPlan plan =
+        LoopbackPlans.createPlan(ATTACHED_SETTINGS).withAttemptId(attemptId).attachNodes(nodes);
+    List<ProcessPlan> processes = new ArrayList<>(plan.processes());
+    if (runsController) {
+      processes.replaceAll(
+          process ->
+              process.role() != Role.CONTROLLER
+                  ? process
+                  : new ProcessPlan(
+                      process.name(),
+                      process.role(),
+                      process.number(),
+                      addresses.get(0),
+                      addresses.get(0)));
+    }
+    agent.startAttempt(GENERATION, plan.withProcesses(processes)).join();
+  }
+
+  private boolean assignCluster() {
+    return api.assignCluster("staging", new Assignment(GENERATION, server.getEndpoint(), true))
+        .join();
+  }
+
+  private List<String> createLogCommand(String line) {
+    return List.of("sh", "-c", "echo " + line + " >>\"$0\"", hookLog.toString());
+  }
+
+  private void startConfiguredAgent() throws IOException {
+    startAgent(Credentials.loadToken(directory.resolve("token")), configuration);
+  }
+
+  private Path getRunningMarker() {
+    return getDataDirectory().resolve(Path.of("attempts", ATTEMPT_ID, "private", "running"));
+  }
+}
