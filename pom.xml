@@ -40,6 +40,7 @@
     <module>platform/rpc</module>
     <module>platform/settings</module>
     <module>platform/storage</module>
+    <module>platform/volume</module>
     <module>reference/adapter</module>
     <module>reference/database</module>
     <module>reference/failover</module>
@@ -209,6 +210,11 @@
       <dependency>
         <groupId>org.lossmeter</groupId>
         <artifactId>lossmeter-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.lossmeter</groupId>
+        <artifactId>lossmeter-volume</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

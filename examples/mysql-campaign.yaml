@@ -1,5 +1,5 @@
 # Does this my.cnf lose acknowledged writes? See docs/mysql.md.
-# These faults need no root. As root, `faults: all` adds the power cuts and the disk stall.
+# These faults need no FUSE. With it, `faults: all` adds the power cuts and the disk stall.
 faults: [kill-9, pause, one-way-partition, full-partition, split-brain, replica-lag, apply-lag, double-failure]
 repeats: 1 # 12 for a night
 settings:

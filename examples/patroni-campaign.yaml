@@ -1,5 +1,5 @@
 # Does this patroni.yml lose acknowledged writes? See docs/patroni.md.
-# These faults need no root. As root, add power-cut, disk-stall, crash-restart and cluster-power-cut.
+# These faults need no FUSE. With it, add power-cut, disk-stall, crash-restart and cluster-power-cut.
 faults: [kill-9, pause, one-way-partition, full-partition, split-brain, double-failure, switchover]
 repeats: 1 # 12 for a night
 settings:

@@ -20,5 +20,9 @@
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-process</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-storage</artifactId>
+    </dependency>
   </dependencies>
 </project>

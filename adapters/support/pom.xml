@@ -17,9 +17,8 @@
       <artifactId>lossmeter-adapter-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>net.java.dev.jna</groupId>
-      <artifactId>jna</artifactId>
-      <version>5.19.1</version>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-volume</artifactId>
     </dependency>
     <dependency>
       <groupId>org.lossmeter</groupId>

@@ -17,6 +17,11 @@
       <artifactId>lossmeter-rpc</artifactId>
     </dependency>
     <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.19.1</version>
+    </dependency>
+    <dependency>
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-network</artifactId>
       <type>test-jar</type>

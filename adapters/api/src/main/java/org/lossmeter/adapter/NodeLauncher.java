@@ -3,8 +3,11 @@ package org.lossmeter.adapter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.storage.DiscardedWrites;
 
 /**
  * Prepares database nodes, and a failover manager that comes with the database. Runs in the agent,
@@ -15,10 +18,23 @@ public interface NodeLauncher {
   LaunchCommand prepareLaunch(ProcessConfiguration node) throws IOException;
 
   /**
-   * Discards what the killed node had not synced. Returns the number of bytes, or 0 if that is
-   * unknown.
+   * Called before any other method for {@code node}. {@code wrapper} returns a command line that
+   * runs a helper in the namespaces in which the node's own command will start.
    */
-  default long cutPower(ProcessConfiguration node) throws IOException {
+  default void setNetworkWrapper(String node, UnaryOperator<List<String>> wrapper) {}
+
+  /** Returns whether the process that emulates the node's disk is stopped or has exited. */
+  default boolean hasVolumeFailed(ProcessConfiguration node) {
+    return false;
+  }
+
+  /**
+   * Discards what the node had not synced. It has received SIGKILL, and may need this call to exit.
+   *
+   * @param tearingSeed if present, each file keeps its unsynced bytes up to a point inside a write
+   */
+  default DiscardedWrites cutPower(ProcessConfiguration node, OptionalLong tearingSeed)
+      throws IOException {
     throw new IOException("the adapter of " + node.name() + " cannot apply a power cut");
   }
 
@@ -54,10 +70,6 @@ public interface NodeLauncher {
   default boolean replaceData(ProcessConfiguration node, @Nullable Path snapshot)
       throws IOException {
     throw new IOException("the adapter of " + node.name() + " cannot wipe a disk");
-  }
-
-  default void setDiskStalled(ProcessConfiguration node, boolean stalled) throws IOException {
-    throw new IOException("the adapter of " + node.name() + " cannot apply a disk stall");
   }
 
   /**

@@ -39,6 +39,8 @@ public record Invalidity(
     AGENT_LOST,
     /** The disk of a machine that the attempt needs was full. */
     DISK_FULL,
+    /** The FUSE volume of a database node failed. */
+    VOLUME_FAILED,
     /** A fault step failed, so the cluster did not get the planned fault. */
     STEP_FAILED
   }

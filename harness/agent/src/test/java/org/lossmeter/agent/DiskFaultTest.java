@@ -7,13 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.WipeMode;
 import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.action.ProcessActions;
+import org.lossmeter.storage.PowerSupply;
 
 class DiskFaultTest extends AgentFixture {
   private static final FaultStep POWER_CUT = FaultStep.of(new ProcessActions.PowerCut(true));
@@ -51,6 +54,34 @@ class DiskFaultTest extends AgentFixture {
     assertThat(Files.size(log) - getAcknowledgedLength()).isGreaterThan(1000);
 
     applyFault("cut", POWER_CUT);
+    assertThat(Files.size(log) - getAcknowledgedLength()).isBetween(0L, 11L);
+  }
+
+  @Test
+  void powerIsOffFromTheFirstPartUntilTheKillOrACancellation() throws IOException {
+    PowerSupply supply = new PowerSupply(log.getParent().getParent());
+
+    removePower("cancelled");
+    assertThat(supply.hasPower(1)).isFalse();
+    assertThat(supply.hasPower(2)).isTrue();
+    assertThat(readState(getProcess().pid())).isEqualTo('T');
+    api.revertFaults(ATTEMPT_ID, "cancelled").join();
+    assertThat(supply.hasPower(1)).isTrue();
+    awaitAcknowledgement();
+
+    removePower("part");
+    applyFault("cut", POWER_CUT);
+    assertThat(supply.hasPower(1)).isTrue();
+    assertThat(getProcess().unplannedCounts().values()).containsOnly(0L);
+  }
+
+  @Test
+  void powerCutRemovesTheBytesOfAFailedSync() throws IOException {
+    applyFault("error", FaultStep.of(new DiskActions.Failure()));
+    waitUntil(() -> getEffect("error") > 0 && Files.size(log) > getAcknowledgedLength() + 1000);
+
+    applyFault("cut", POWER_CUT);
+
     assertThat(Files.size(log) - getAcknowledgedLength()).isBetween(0L, 11L);
   }
 
@@ -141,6 +172,12 @@ class DiskFaultTest extends AgentFixture {
     assertThatThrownBy(() -> wipeDisk(WipeMode.SNAPSHOT)).hasMessageContaining("earlier snapshot");
 
     assertThat(log).isNotEmptyFile();
+  }
+
+  private void removePower(String id) {
+    api.applyFault(
+            ATTEMPT_ID, new BoundStep(id, STOP, List.of(APPENDER), List.of()).withPowerRemoval())
+        .join();
   }
 
   private long countUnplannedExits() {

@@ -51,10 +51,6 @@ public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
     };
   }
 
-  /** Like a freeze of a filesystem to which the server does not write. */
-  @Override
-  public void setDiskStalled(ProcessConfiguration node, boolean stalled) {}
-
   @Override
   public List<Path> listLogFiles(ProcessConfiguration node) {
     return List.of(

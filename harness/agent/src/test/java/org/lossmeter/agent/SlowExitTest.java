@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
+import org.lossmeter.agent.fault.PowerCuts;
 import org.lossmeter.agent.network.ProxyBackend;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.OrphanWatchdog;
@@ -59,6 +60,7 @@ class SlowExitTest extends AgentFixture {
       new FaultApplier(
               Map.of(SHELL, server),
               new LinkFaults(() -> links),
+              new PowerCuts(plan, new ProxyBackend(options, group.next()), directory),
               new FakeAdapter(),
               null,
               Duration.ZERO,

@@ -13,6 +13,8 @@ import org.lossmeter.settings.Role;
  * @param durationStart the promotion from which the agent counts the step's duration; null unless
  *     {@link #stopsControllerUntilPromotion}
  * @param highestTerm for a {@code promote} step, the highest term that any node has reported
+ * @param removesPower whether this SIGSTOP is the instant of a power cut, which also ends the
+ *     targets' syncs and traffic
  */
 public record BoundStep(
     String id,
@@ -20,17 +22,22 @@ public record BoundStep(
     List<String> targets,
     List<String> peers,
     @Nullable PromotionCondition durationStart,
-    long highestTerm) {
+    long highestTerm,
+    boolean removesPower) {
   public BoundStep(String id, FaultStep step, List<String> targets, List<String> peers) {
-    this(id, step, targets, peers, null, 0);
+    this(id, step, targets, peers, null, 0, false);
   }
 
   public BoundStep withDurationStart(PromotionCondition promotion) {
-    return new BoundStep(id, step, targets, peers, promotion, highestTerm);
+    return new BoundStep(id, step, targets, peers, promotion, highestTerm, removesPower);
   }
 
   public BoundStep withHighestTerm(long term) {
-    return new BoundStep(id, step, targets, peers, durationStart, term);
+    return new BoundStep(id, step, targets, peers, durationStart, term, removesPower);
+  }
+
+  public BoundStep withPowerRemoval() {
+    return new BoundStep(id, step, targets, peers, durationStart, highestTerm, true);
   }
 
   /** Returns a term for the promotion of {@code target} that no other target gets. */

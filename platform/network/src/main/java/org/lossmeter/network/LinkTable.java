@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.network.link.Impairment;
 import org.lossmeter.network.link.LinkHandler;
@@ -27,8 +28,21 @@ public final class LinkTable implements LinkControl {
   private final Map<CounterKey, AtomicLong> affectedCounts = new ConcurrentHashMap<>();
   private final Map<LinkHandler, EventLoop> handlers = new ConcurrentHashMap<>();
   private @Nullable EventLoop proxyLoop;
+  private volatile Predicate<String> hasPower = process -> true;
 
   private record CounterKey(String ruleId, String sender, String receiver) {}
+
+  /**
+   * Makes later connections hold every byte from a process for which {@code hasPower} is false.
+   * They read it before each delivery. Call {@link #refreshLinks} when the power has returned.
+   */
+  public void setPowerCheck(Predicate<String> hasPower) {
+    this.hasPower = hasPower;
+  }
+
+  public CompletableFuture<Void> refreshLinks() {
+    return updateHandlers(LinkHandler::refreshRules);
+  }
 
   /** Returns one event loop for all proxies of this table, so that they share wake-ups. */
   synchronized EventLoop selectProxyLoop(EventLoopGroup group) {
@@ -42,7 +56,8 @@ public final class LinkTable implements LinkControl {
    * Applies this table to {@code channel}, which {@code self} is about to connect to {@code peer}.
    */
   void attachChannel(Channel channel, String self, String peer, Duration latency) {
-    LinkHandler handler = new LinkHandler(channel, self, peer, latency, this::computeImpairment);
+    LinkHandler handler =
+        new LinkHandler(channel, self, peer, latency, this::computeImpairment, hasPower);
     // Registered before the handler first reads the rules, so it misses no concurrent change.
     handlers.put(handler, channel.eventLoop());
     channel.closeFuture().addListener(closed -> handlers.remove(handler));
@@ -52,13 +67,13 @@ public final class LinkTable implements LinkControl {
   @Override
   public CompletableFuture<Void> addRule(LinkRule rule) {
     rules.add(rule);
-    return updateHandlers(LinkHandler::refreshRules);
+    return refreshLinks();
   }
 
   @Override
   public CompletableFuture<Void> removeRules(String id) {
     rules.removeIf(rule -> rule.id().equals(id));
-    return updateHandlers(LinkHandler::refreshRules);
+    return refreshLinks();
   }
 
   @Override

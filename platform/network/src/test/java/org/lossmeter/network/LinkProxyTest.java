@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.ProxyPlan;
@@ -45,12 +47,14 @@ class LinkProxyTest {
   private final EventLoopGroup group = EventLoops.createGroup(1, "test");
   private final LinkTable links = new LinkTable();
   private final Map<String, Socket> sockets = new HashMap<>();
+  private final Set<String> unpowered = ConcurrentHashMap.newKeySet();
   private ServerSocket listener;
   private LinkProxy proxy;
 
   @BeforeEach
   void connectThroughProxy() throws IOException {
     listener = openListener();
+    links.setPowerCheck(process -> !unpowered.contains(process));
     proxy =
         LinkProxy.start(
             group,
@@ -73,6 +77,20 @@ class LinkProxyTest {
     proxy.close();
     listener.close();
     EventLoops.shutDownGroup(group);
+  }
+
+  @ParameterizedTest
+  @CsvSource({DIALER + "," + TARGET, TARGET + "," + DIALER})
+  void noByteLeavesAProcessWithoutPowerBeforeAnyRuleIsAdded(String sender, String receiver)
+      throws IOException {
+    unpowered.add(sender);
+
+    sendText(sockets.get(sender), "confirmation");
+    assertSilent(sockets.get(receiver));
+
+    unpowered.clear();
+    links.refreshLinks().join();
+    assertReceives(sockets.get(receiver), "confirmation");
   }
 
   static Stream<Arguments> listDirections() {

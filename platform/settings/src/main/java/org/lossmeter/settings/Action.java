@@ -28,6 +28,7 @@ public enum Action implements Labeled {
   DISK_STALL(DiskActions.Stall.class, fields -> new DiskActions.Stall()),
   DISK_DELAY(DiskActions.Delay.class, DiskActions.Delay::new),
   DISK_FULL(DiskActions.Full.class, fields -> new DiskActions.Full()),
+  DISK_ERROR(DiskActions.Failure.class, fields -> new DiskActions.Failure()),
   APPLY_STALL(ServerActions.ApplyStall.class, fields -> new ServerActions.ApplyStall()),
   LOAD_BURST(ControlActions.LoadBurst.class, ControlActions.LoadBurst::new),
   SWITCHOVER(ControlActions.Switchover.class, fields -> new ControlActions.Switchover()),

@@ -51,7 +51,8 @@ public record FaultStep(
       {"action": null, "name": null, "targets": [], "peers": [], "direction": "both", "signal": null,
        "delay": null, "duration": null, "until": null, "auto_restart": true, "wipe": "empty",
        "hook": null, "unless": null, "trigger": null, "offset": null, "bandwidth": null,
-       "factor": null, "bytes": null, "setting": null, "value": null, "duration_from": null}
+       "factor": null, "bytes": null, "setting": null, "value": null, "duration_from": null,
+       "torn_writes": null}
       """
               .getBytes(StandardCharsets.UTF_8),
           ObjectNode.class);

@@ -10,18 +10,17 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 
 /**
- * The memory that a {@link FileStorage} shares with the agent: disk faults in one direction, synced
- * lengths in the other. Thread-safe.
+ * The memory that a {@link FileStorage} or a FUSE volume shares with the agent: disk faults in one
+ * direction, synced lengths in the other. Thread-safe.
  */
 public final class StorageControl {
-  /** The message of a write that a {@code disk-full} step has refused. */
-  public static final String FULL_FAULT_MESSAGE = "No space left on device (disk-full fault)";
-
   private static final int STALLED = 0;
   private static final int DELAY_NANOS = 1;
   private static final int FULL = 2;
   private static final int AFFECTED_COUNT = 3;
-  private static final int VALUE_COUNT = 4;
+  private static final int FAILING = 4;
+  private static final int LAST_REFUSAL_NANOS = 5;
+  private static final int VALUE_COUNT = 6;
   private static final long STALL_POLL_NANOS = 1_000_000;
 
   /** Less than any record, so that a power cut never leaves an unsynced record whole. */
@@ -45,6 +44,44 @@ public final class StorageControl {
 
   public void setFull(boolean full) {
     faults.setValue(FULL, full ? 1 : 0);
+  }
+
+  /** Makes every sync fail. */
+  public void setFailing(boolean failing) {
+    faults.setValue(FAILING, failing ? 1 : 0);
+  }
+
+  public boolean isStalled() {
+    return faults.getValue(STALLED) != 0;
+  }
+
+  public long getSyncDelayNanos() {
+    return faults.getValue(DELAY_NANOS);
+  }
+
+  public boolean isFull() {
+    return faults.getValue(FULL) != 0;
+  }
+
+  public boolean isFailing() {
+    return faults.getValue(FAILING) != 0;
+  }
+
+  /** Counts an operation that a fault has stalled or delayed. */
+  public void recordDelay() {
+    faults.incrementValue(AFFECTED_COUNT);
+  }
+
+  /** Counts an operation that a fault has made fail. */
+  public void recordRefusal() {
+    faults.setValue(LAST_REFUSAL_NANOS, System.nanoTime());
+    faults.incrementValue(AFFECTED_COUNT);
+  }
+
+  /** Returns whether a fault made an operation fail within the last {@code interval}. */
+  public boolean hasRefusedWithin(Duration interval) {
+    long refusalNanos = faults.getValue(LAST_REFUSAL_NANOS);
+    return refusalNanos != 0 && System.nanoTime() - refusalNanos < interval.toNanos();
   }
 
   /** Returns how many operations were stalled, delayed or refused so far. */
@@ -91,6 +128,8 @@ public final class StorageControl {
     setStalled(false);
     setSyncDelay(Duration.ZERO);
     setFull(false);
+    setFailing(false);
+    faults.setValue(LAST_REFUSAL_NANOS, 0);
     clearSyncedLengths();
   }
 
@@ -112,23 +151,28 @@ public final class StorageControl {
     Files.deleteIfExists(syncedLengthDirectory.resolve(name));
   }
 
-  /** Blocks while the disk is stalled, and for the configured delay. Precedes every fsync. */
-  void awaitDisk() {
-    if (faults.getValue(STALLED) == 0 && faults.getValue(DELAY_NANOS) == 0) {
-      return;
+  /**
+   * Blocks while the disk is stalled and for the configured delay, and throws if the disk is
+   * failing. Precedes every fsync.
+   */
+  void awaitDisk() throws IOException {
+    if (isStalled() || getSyncDelayNanos() != 0) {
+      recordDelay();
+      long startNanos = System.nanoTime();
+      while (isStalled() || System.nanoTime() - startNanos < getSyncDelayNanos()) {
+        LockSupport.parkNanos(STALL_POLL_NANOS);
+      }
     }
-    faults.incrementValue(AFFECTED_COUNT);
-    long startNanos = System.nanoTime();
-    while (faults.getValue(STALLED) != 0
-        || System.nanoTime() - startNanos < faults.getValue(DELAY_NANOS)) {
-      LockSupport.parkNanos(STALL_POLL_NANOS);
+    if (isFailing()) {
+      recordRefusal();
+      throw new IOException("Input/output error (disk-error fault)");
     }
   }
 
   void checkSpace() throws IOException {
-    if (faults.getValue(FULL) != 0) {
-      faults.incrementValue(AFFECTED_COUNT);
-      throw new IOException(FULL_FAULT_MESSAGE);
+    if (isFull()) {
+      recordRefusal();
+      throw new IOException("No space left on device (disk-full fault)");
     }
   }
 

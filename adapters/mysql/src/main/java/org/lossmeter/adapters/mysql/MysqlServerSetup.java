@@ -88,7 +88,7 @@ final class MysqlServerSetup implements ServerSetup {
         request.stopForRebuild(damage);
         directory.deleteRecursively(OPTION_FILE);
         startReadOnly(request, admin);
-        directory.syncImage();
+        directory.syncVolume();
       }
       rewind.rewindReplica(directory.isDamaged());
     }

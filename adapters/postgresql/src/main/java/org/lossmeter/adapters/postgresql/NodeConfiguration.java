@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
@@ -196,6 +197,11 @@ final class NodeConfiguration {
     // POSIX segments would remain in /dev/shm after a SIGKILL.
     requireValue("dynamic_shared_memory_type", "mmap");
     requireMinimum("min_dynamic_shared_memory", 16, "MB");
+    // Linux does not pass syncfs(2) on to a FUSE volume. Both methods make the same files durable.
+    if (ServerFaults.needsVolume(settings)
+        && user.findParameter("recovery_init_sync_method").isPresent()) {
+      requireValue("recovery_init_sync_method", "fsync");
+    }
   }
 
   private void requireCapacity(Map<String, UserConfiguration> cluster) {

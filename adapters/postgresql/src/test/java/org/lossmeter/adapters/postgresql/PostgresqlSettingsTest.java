@@ -49,7 +49,7 @@ class PostgresqlSettingsTest {
       database.settings.shared_preload_libraries=library | shared_preload_libraries
       database.settings.data_directory=other             | data_directory
       database.settings.work_mem=4MB'                    | work_mem
-      fault.steps=[{name: fault, action: disk-full, target: primary}] | disk-full
+      fault.steps=[{name: fault, action: wipe, wipe: corrupt, target: primary}] | wipe: corrupt
       """)
   void refusesUnsupportedSettingByName(String override, String expectedName) {
     assertThatThrownBy(() -> Adapters.validateSettings(loadSettings(override)))

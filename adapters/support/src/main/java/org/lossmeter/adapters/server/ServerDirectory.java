@@ -8,14 +8,17 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
+import org.lossmeter.storage.DiscardedWrites;
+import org.lossmeter.volume.Volume;
 
 /**
  * The directory that holds all files of one server. It has mode 0700 and belongs to the server's
- * user. The server may see it at another path than the agent does: it can be on a disk image, and
+ * user. The server may see it at another path than the agent does: it can be on a FUSE volume, and
  * if one of its ancestors is closed to the server's user, it is mounted over that ancestor in the
  * server's own namespace. Thread-safe.
  */
@@ -24,24 +27,22 @@ public final class ServerDirectory {
   public static final String KEY_FILE = "server.key";
 
   private static final String DAMAGE_MARKER = "damaged";
-  private static final List<String> IPC_NAMESPACE_PREFIX =
-      List.of(
-          "sh",
-          "-c",
-          "unshare --ipc true 2>/dev/null && exec unshare --ipc \"$@\"; exec \"$@\"",
-          "sh");
+
+  /** Mounts a volume over {@code backingDirectory}, where servers will see it. */
+  interface VolumeFactory {
+    Volume mountVolume(Path backingDirectory, Path mountPoint) throws IOException;
+  }
 
   private final Path hostPath;
   private final Path serverPath;
-  private final @Nullable DiskImage image;
+  private final @Nullable VolumeFactory volumeFactory;
   private @Nullable PrivateMount mount;
-  private boolean frozen;
+  private volatile @Nullable Volume volume;
 
-  /** With an {@code image}, {@code hostPath} stays empty. */
-  ServerDirectory(Path hostPath, @Nullable DiskImage image) throws IOException {
+  ServerDirectory(Path hostPath, @Nullable VolumeFactory volumeFactory) throws IOException {
     this.hostPath = Files.createDirectories(hostPath).toRealPath();
     this.serverPath = ServerUser.findPrivateAncestor(this.hostPath).orElse(this.hostPath);
-    this.image = image;
+    this.volumeFactory = volumeFactory;
   }
 
   /** Returns the path of {@code name} for the server's arguments and configuration files. */
@@ -50,7 +51,12 @@ public final class ServerDirectory {
   }
 
   /** Returns the path of {@code name} for this process. It is valid until the next power cut. */
-  public synchronized Path resolveLocalPath(String name) throws IOException {
+  public Path resolveLocalPath(String name) throws IOException {
+    Volume current = volume;
+    return current == null ? resolveMountedPath(name) : current.getLocalPath().resolve(name);
+  }
+
+  private synchronized Path resolveMountedPath(String name) throws IOException {
     return (mount == null ? hostPath : mount.getLocalPath()).resolve(name);
   }
 
@@ -96,13 +102,9 @@ public final class ServerDirectory {
     listFiles("", ".*").forEach(file -> IoUtil.delete(file.toFile(), false));
   }
 
-  /**
-   * Runs a set-up program like the server itself: as its user and in this directory. If the agent
-   * may create an IPC namespace, the program's System V segments end with it, also after SIGKILL.
-   */
+  /** Runs a set-up program like the server itself: as its user and in this directory. */
   public String runProgram(List<String> command) throws IOException {
-    return ServerPrograms.runProgram(
-        Stream.concat(IPC_NAMESPACE_PREFIX.stream(), wrapCommand(command).stream()).toList());
+    return ServerPrograms.runProgram(wrapCommand(command));
   }
 
   synchronized List<String> wrapCommand(List<String> command) throws IOException {
@@ -112,15 +114,24 @@ public final class ServerDirectory {
         List.of("sh", "-c", "cd \"$0\" && HOME=$0 exec \"$@\"", serverPath.toString()));
     arguments.addAll(command);
     List<String> unprivilegedCommand = ServerUser.wrapCommand(arguments);
+    Volume current = volume;
+    if (current != null) {
+      return current.wrapCommand(unprivilegedCommand);
+    }
     return mount == null ? unprivilegedCommand : mount.wrapCommand(unprivilegedCommand);
   }
 
   /** Makes the directory available to the server. Idempotent. */
-  synchronized void attachDirectory() throws IOException {
-    if (mount == null && image != null) {
-      image.awaitDeviceRelease();
-      mount = PrivateMount.mountImage(image, serverPath);
-      image.verifyDevice(mount.getImagePath());
+  void attachDirectory() throws IOException {
+    mountIfNeeded();
+    restrictAccess(resolveLocalPath(""), "rwx------");
+  }
+
+  private synchronized void mountIfNeeded() throws IOException {
+    if (volumeFactory != null) {
+      if (volume == null) {
+        volume = volumeFactory.mountVolume(hostPath, serverPath);
+      }
     } else if (mount == null && !serverPath.equals(hostPath)) {
       try {
         mount = PrivateMount.mountDirectory(hostPath, serverPath);
@@ -134,56 +145,41 @@ public final class ServerDirectory {
             e);
       }
     }
-    restrictAccess(resolveLocalPath(""), "rwx------");
   }
 
-  /** Makes every file on the image durable. Does nothing without an image. */
-  public void syncImage() throws IOException {
-    if (image != null) {
-      ServerPrograms.runProgram(List.of("sync", "--file-system", resolveLocalPath("").toString()));
+  /** Makes every file durable against a power cut step. */
+  public void syncVolume() throws IOException {
+    Volume current = volume;
+    if (current != null) {
+      current.syncFiles();
     }
   }
 
-  /**
-   * Discards what was not synced, and detaches the directory. The server must have been killed. Its
-   * stalled syncs fail, which lets it exit.
-   */
-  synchronized void cutPower() throws IOException {
-    DiskImage requiredImage = requireImage();
-    if (mount != null) {
-      requiredImage.shutDownFilesystem(mount.getImagePath());
-      detachDirectory();
+  /** See {@link Volume#discardUnsyncedWrites}. */
+  DiscardedWrites discardUnsyncedWrites(OptionalLong tearingSeed) throws IOException {
+    Volume current = volume;
+    if (current == null) {
+      throw new IOException(hostPath + " is not on a FUSE volume");
     }
+    return current.discardUnsyncedWrites(tearingSeed);
   }
 
-  synchronized void setStalled(boolean stalled) throws IOException {
-    if (stalled != frozen) {
-      DiskImage requiredImage = requireImage();
-      if (mount != null) {
-        requiredImage.setFrozen(mount.getImagePath(), stalled);
-        frozen = stalled;
-      }
-    }
+  boolean hasVolumeFailed() {
+    Volume current = volume;
+    return current != null && current.hasFailed();
   }
 
-  synchronized boolean isStalled() {
-    return frozen;
-  }
-
-  /** Thaws and releases the mount, if there is one. */
+  /** Releases the mount, if there is one. The files stay in the directory. */
   synchronized void detachDirectory() throws IOException {
+    Volume current = volume;
+    if (current != null) {
+      current.close();
+      volume = null;
+    }
     if (mount != null) {
       mount.releaseMount();
       mount = null;
-      frozen = false;
     }
-  }
-
-  private DiskImage requireImage() throws IOException {
-    if (image == null) {
-      throw new IOException(hostPath + " is not on a disk image");
-    }
-    return image;
   }
 
   private static void restrictAccess(Path path, String permissions) throws IOException {

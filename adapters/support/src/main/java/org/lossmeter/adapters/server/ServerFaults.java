@@ -1,8 +1,6 @@
 package org.lossmeter.adapters.server;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -16,13 +14,17 @@ import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.WipeMode;
 import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.volume.VolumeProbe;
 
 /** Decides which faults a {@link ServerLauncher} can apply to a database server. */
 public final class ServerFaults {
-  private static final Set<Action> UNSUPPORTED_ACTIONS =
-      Set.of(Action.DISK_DELAY, Action.DISK_FULL);
-  private static final Set<Action> IMAGE_ACTIONS = Set.of(Action.POWER_CUT, Action.DISK_STALL);
-  private static final Path LOOP_CONTROL = Path.of("/dev/loop-control");
+  private static final Set<Action> VOLUME_ACTIONS =
+      Set.of(
+          Action.POWER_CUT,
+          Action.DISK_STALL,
+          Action.DISK_DELAY,
+          Action.DISK_FULL,
+          Action.DISK_ERROR);
 
   private ServerFaults() {}
 
@@ -65,25 +67,10 @@ public final class ServerFaults {
             ? Set.of()
             : listActions(settings, Role.FAILOVER_MANAGER);
     for (Action action : toolActions) {
-      if (UNSUPPORTED_ACTIONS.contains(action) || IMAGE_ACTIONS.contains(action)) {
+      if (VOLUME_ACTIONS.contains(action)) {
         throw new UsageException(
             "the action %s on a process of failover.manager %s is not supported; use signal"
                 .formatted(action.getLabel(), settings.failover().manager()));
-      }
-    }
-    Set<Action> actions = listDatabaseActions(settings);
-    for (Action action : actions) {
-      if (UNSUPPORTED_ACTIONS.contains(action)) {
-        throw new UsageException(
-            "the action " + action.getLabel() + " on a database node" + refusal);
-      }
-      if (actions.contains(Action.DISK_STALL)
-          && (action == Action.POWER_CUT || action == Action.SIGNAL)) {
-        throw new UsageException(
-            "disk-stall together with "
-                + action.getLabel()
-                + refusal
-                + ": freezing a filesystem syncs it, and its blocked writers receive no signal");
       }
     }
   }
@@ -108,30 +95,32 @@ public final class ServerFaults {
     }
   }
 
-  /** Throws a {@link UsageException} if a fault needs a disk image that cannot be mounted here. */
+  /** Throws a {@link UsageException} if a fault needs a FUSE volume that does not work here. */
   public static void checkMachine(TrialSettings settings) {
-    List<String> imageActions = listImageActions(settings);
-    if (imageActions.isEmpty()) {
+    List<Action> actions = listVolumeActions(settings);
+    if (actions.isEmpty()) {
       return;
     }
-    String requirement =
-        "%s for database.type %s needs an agent that runs as root and can mount an ext4 image: "
-            .formatted(String.join(" and ", imageActions), settings.database().type());
-    if (!Files.isWritable(LOOP_CONTROL)) {
-      throw new UsageException(requirement + LOOP_CONTROL + " is not writable");
-    }
     try {
-      ServerPrograms.runProgram(List.of("unshare", "--mount", "mkfs.ext4", "-V"));
+      VolumeProbe.checkMachine(
+          actions.contains(Action.DISK_STALL) || actions.contains(Action.DISK_DELAY));
     } catch (IOException e) {
-      throw new UsageException(requirement + e.getMessage(), e);
+      throw new UsageException(
+          "%s for database.type %s needs %s"
+              .formatted(
+                  actions.stream().map(Action::getLabel).collect(Collectors.joining(" and ")),
+                  settings.database().type(),
+                  e.getMessage()),
+          e);
     }
   }
 
-  /** Returns the labels of the trial's actions that need a disk image. */
-  static List<String> listImageActions(TrialSettings settings) {
-    return listDatabaseActions(settings).stream()
-        .filter(IMAGE_ACTIONS::contains)
-        .map(Action::getLabel)
-        .toList();
+  /** Returns whether the trial keeps its database servers' files on FUSE volumes. */
+  public static boolean needsVolume(TrialSettings settings) {
+    return !listVolumeActions(settings).isEmpty();
+  }
+
+  private static List<Action> listVolumeActions(TrialSettings settings) {
+    return listDatabaseActions(settings).stream().filter(VOLUME_ACTIONS::contains).toList();
   }
 }

@@ -5,34 +5,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.ServerCertificate;
-import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.storage.DiscardedWrites;
+import org.lossmeter.volume.Volume;
 
 /**
  * Starts database servers as an unprivileged user. If the trial has a disk fault, every node's
- * files are on a disk image, so that the nodes are equally fast. Thread-safe.
+ * files are on a FUSE volume, so that the nodes are equally fast. Thread-safe.
  */
 public final class ServerLauncher implements NodeLauncher {
-  /** An image is sparse, so spare capacity costs nothing. */
-  private static final long SPARE_IMAGE_BYTES = 8L << 30;
-
-  private final DatabaseAdapter adapter;
   private final ServerSetup setup;
   private final Map<String, ServerDirectory> directories = new ConcurrentHashMap<>();
+  private final Map<String, UnaryOperator<List<String>>> networkWrappers =
+      new ConcurrentHashMap<>();
 
-  /** The disk estimate of {@code adapter} determines the size of an image. */
+  /** The first parameter is unused, and remains for adapters that were written for 0.3.0. */
   public ServerLauncher(DatabaseAdapter adapter, ServerSetup setup) {
-    this.adapter = adapter;
     this.setup = setup;
+  }
+
+  @Override
+  public void setNetworkWrapper(String node, UnaryOperator<List<String>> wrapper) {
+    networkWrappers.put(node, wrapper);
   }
 
   @Override
@@ -46,7 +53,7 @@ public final class ServerLauncher implements NodeLauncher {
     List<String> command = setup.prepareServer(node, directory);
     if (node.incarnation() == 1) {
       // A power cut must not take the installation with it.
-      directory.syncImage();
+      directory.syncVolume();
     }
     return new LaunchCommand.Native(
         directory.wrapCommand(command),
@@ -56,14 +63,15 @@ public final class ServerLauncher implements NodeLauncher {
   }
 
   @Override
-  public long cutPower(ProcessConfiguration node) throws IOException {
-    ServerDirectory directory = getDirectory(node);
-    // Reading a file could block on the stalled device.
-    if (!directory.isStalled()) {
-      setup.releaseResources(directory);
-    }
-    directory.cutPower();
-    return 0;
+  public DiscardedWrites cutPower(ProcessConfiguration node, OptionalLong tearingSeed)
+      throws IOException {
+    return getDirectory(node).discardUnsyncedWrites(tearingSeed);
+  }
+
+  @Override
+  public boolean hasVolumeFailed(ProcessConfiguration node) {
+    ServerDirectory directory = directories.get(node.dataDirectory());
+    return directory != null && directory.hasVolumeFailed();
   }
 
   /** Also marks the node as damaged, which the caller is about to do. */
@@ -106,13 +114,8 @@ public final class ServerLauncher implements NodeLauncher {
       copyDirectory(snapshot, directory.resolveLocalPath(""));
     }
     directory.setDamaged(true);
-    directory.syncImage();
+    directory.syncVolume();
     return hadFiles;
-  }
-
-  @Override
-  public void setDiskStalled(ProcessConfiguration node, boolean stalled) throws IOException {
-    getDirectory(node).setStalled(stalled);
   }
 
   @Override
@@ -126,13 +129,9 @@ public final class ServerLauncher implements NodeLauncher {
   public void cleanUp(ProcessConfiguration node) throws IOException {
     ServerDirectory directory = directories.remove(node.dataDirectory());
     if (directory != null) {
-      try {
-        setup.releaseResources(directory);
-      } finally {
-        directory.detachDirectory();
-      }
-    } else {
-      getImage(node, Path.of(node.dataDirectory())).thawIfAttached();
+      // The files stay readable, also if the volume has failed.
+      directory.detachDirectory();
+      setup.releaseResources(directory);
     }
   }
 
@@ -146,24 +145,22 @@ public final class ServerLauncher implements NodeLauncher {
   }
 
   private ServerDirectory createDirectory(ProcessConfiguration node) throws IOException {
-    TrialSettings settings = node.plan().settings();
     Path dataDirectory = Files.createDirectories(Path.of(node.dataDirectory())).toRealPath();
-    DiskImage image = null;
-    if (!ServerFaults.listImageActions(settings).isEmpty()) {
-      image = getImage(node, dataDirectory);
-      image.thawIfAttached();
-      image.createIfMissing(
-          SPARE_IMAGE_BYTES
-              + settings.database().resolveSizes().preallocatedBytes()
-              + 2 * adapter.estimateNodeResources(settings).diskBytes());
+    ProcessPlan process = node.plan().getProcess(node.name());
+    if (process.role() != Role.DATABASE || !ServerFaults.needsVolume(node.plan().settings())) {
+      return new ServerDirectory(dataDirectory.resolve("server"), null);
     }
-    return new ServerDirectory(dataDirectory.resolve("server"), image);
-  }
-
-  private static DiskImage getImage(ProcessConfiguration node, Path dataDirectory) {
-    return new DiskImage(
-        dataDirectory.resolve("server.ext4"),
-        ServerFaults.listDatabaseActions(node.plan().settings()).contains(Action.POWER_CUT));
+    Volume.Controls controls =
+        new Volume.Controls(
+            Path.of(node.runtimeDirectory()),
+            Objects.requireNonNull(Path.of(node.dataDirectory()).getParent()),
+            process.number());
+    UnaryOperator<List<String>> wrapper =
+        networkWrappers.getOrDefault(node.name(), UnaryOperator.identity());
+    return new ServerDirectory(
+        dataDirectory.resolve("server"),
+        (backingDirectory, mountPoint) ->
+            Volume.mountDirectory(backingDirectory, mountPoint, controls, wrapper));
   }
 
   private ServerDirectory getDirectory(ProcessConfiguration node) throws IOException {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -346,7 +347,7 @@ public final class ServerCluster implements AfterEachCallback {
 
   public void cutPower(String node) throws IOException {
     killNode(node);
-    launcher.cutPower(Objects.requireNonNull(configurations.get(node), node));
+    launcher.cutPower(Objects.requireNonNull(configurations.get(node), node), OptionalLong.empty());
   }
 
   /** Sends one write on a new connection, and returns the listener of its reply. */

@@ -35,7 +35,10 @@ public record UnplannedFault(
     @JsonProperty("agent_restarted")
     AGENT_RESTARTED("is on a machine whose agent restarted"),
     @JsonProperty("disk_full")
-    DISK_FULL("is on a machine whose disk was full");
+    DISK_FULL("is on a machine whose disk was full"),
+    /** The process that emulates a real server's disk was stopped, or exited. */
+    @JsonProperty("volume_failed")
+    VOLUME_FAILED("is on a FUSE volume that failed");
 
     private final String description;
 

@@ -42,9 +42,14 @@ public record HarnessFailureRules(
 
   private static final Map<UnplannedFault.Kind, Invalidity.Cause> CAUSES =
       Map.of(
-          UnplannedFault.Kind.AGENT_LOST, Invalidity.Cause.AGENT_LOST,
-          UnplannedFault.Kind.AGENT_RESTARTED, Invalidity.Cause.AGENT_LOST,
-          UnplannedFault.Kind.DISK_FULL, Invalidity.Cause.DISK_FULL);
+          UnplannedFault.Kind.AGENT_LOST,
+          Invalidity.Cause.AGENT_LOST,
+          UnplannedFault.Kind.AGENT_RESTARTED,
+          Invalidity.Cause.AGENT_LOST,
+          UnplannedFault.Kind.DISK_FULL,
+          Invalidity.Cause.DISK_FULL,
+          UnplannedFault.Kind.VOLUME_FAILED,
+          Invalidity.Cause.VOLUME_FAILED);
 
   /**
    * Takes the failures from {@code trial}, except those of machines that an external step had hit.

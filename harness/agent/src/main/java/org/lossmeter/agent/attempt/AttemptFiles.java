@@ -22,6 +22,7 @@ import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.FinalRows;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.storage.PowerSupply;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -72,6 +73,7 @@ public final class AttemptFiles {
     return Stream.of(
             Objects.requireNonNullElse(getDataDirectory().toFile().listFiles(), new File[0]))
         .filter(file -> !file.toPath().equals(resolveArea(FileArea.ROWS)))
+        .filter(file -> !file.getName().equals(PowerSupply.DIRECTORY_NAME))
         .collect(Collectors.toMap(File::getName, ProcessFiles::measureFile));
   }
 

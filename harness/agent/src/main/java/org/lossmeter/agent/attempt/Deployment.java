@@ -25,6 +25,7 @@ import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
+import org.lossmeter.agent.fault.PowerCuts;
 import org.lossmeter.agent.fault.ServerCommands;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.ClassArchive;
@@ -117,6 +118,7 @@ public final class Deployment {
         new FaultApplier(
             processes,
             links,
+            new PowerCuts(plan, network, files.getDataDirectory()),
             nodeLauncher,
             new ServerCommands(adapter, getDatabase().context()),
             plan.settings().failover().deadline(),

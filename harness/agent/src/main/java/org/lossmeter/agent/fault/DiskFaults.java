@@ -4,88 +4,51 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import org.lossmeter.adapter.NodeLauncher;
-import org.lossmeter.agent.process.Incarnation;
+import java.util.stream.Stream;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.recording.observation.StepEffect;
-import org.lossmeter.settings.action.FaultHost;
+import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.storage.StorageControl;
 
-/** The stalls, delays and full-disk faults of one process, which may overlap. Thread-safe. */
+/** The stalls, delays and errors of one process's disk, which may overlap. Thread-safe. */
 final class DiskFaults {
   private final ManagedProcess process;
-  private final NodeLauncher nodeLauncher;
-  private final List<FaultHost.DiskImpairment> impairments = new ArrayList<>();
+  private final List<DiskActions.Impairment> impairments = new ArrayList<>();
 
-  DiskFaults(ManagedProcess process, NodeLauncher nodeLauncher) {
+  DiskFaults(ManagedProcess process) {
     this.process = process;
-    this.nodeLauncher = nodeLauncher;
   }
 
-  Effect applyFault(FaultHost.DiskImpairment impairment) throws IOException {
-    if (process.isNative() && !impairment.stalled()) {
-      throw new IOException(
-          "a disk fault other than disk-stall cannot be applied to " + process.getName());
-    }
+  Effect applyFault(DiskActions.Impairment impairment) throws IOException {
     StorageControl control = new StorageControl(process.getFiles().runtimeDirectory());
     long countBefore = control.getAffectedCount();
     updateDisk(control, () -> impairments.add(impairment));
     return new Effect() {
-      private long blockedThreadCount;
-      private boolean reverted;
-
       @Override
-      public synchronized List<StepEffect> countAffected() throws IOException {
-        sampleBlockedThreads();
+      public List<StepEffect> countAffected() {
         return List.of(
-            StepEffect.ofProcess(
-                process.getName(),
-                process.isNative()
-                    ? blockedThreadCount
-                    : control.getAffectedCount() - countBefore));
+            StepEffect.ofProcess(process.getName(), control.getAffectedCount() - countBefore));
       }
 
       @Override
-      public synchronized void revertEffect() throws IOException {
-        sampleBlockedThreads();
-        reverted = true;
+      public void revertEffect() {
         updateDisk(control, () -> impairments.remove(impairment));
-      }
-
-      /** A thread of a native program stays in its one blocked operation until the stall ends. */
-      private void sampleBlockedThreads() throws IOException {
-        Optional<Incarnation> running = process.findRunning();
-        if (process.isNative() && !reverted && running.isPresent()) {
-          blockedThreadCount = Math.max(blockedThreadCount, running.get().countBlockedThreads());
-        }
       }
     };
   }
 
-  /**
-   * Ends the stall of a native process by cutting its disk's power. The process must have received
-   * SIGKILL, after which it cannot exit until its blocked syncs have failed.
-   */
-  synchronized void abortStalledSyncs() throws IOException {
-    if (process.isNative() && !impairments.isEmpty()) {
-      nodeLauncher.cutPower(process.getConfiguration());
-      impairments.clear();
-    }
+  private synchronized void updateDisk(StorageControl control, Runnable update) {
+    update.run();
+    control.setStalled(streamImpairments(DiskActions.Stall.class).findAny().isPresent());
+    control.setFull(streamImpairments(DiskActions.Full.class).findAny().isPresent());
+    control.setFailing(streamImpairments(DiskActions.Failure.class).findAny().isPresent());
+    control.setSyncDelay(
+        streamImpairments(DiskActions.Delay.class)
+            .map(DiskActions.Delay::delay)
+            .reduce(Duration.ZERO, Duration::plus));
   }
 
-  private synchronized void updateDisk(StorageControl control, Runnable update) throws IOException {
-    update.run();
-    boolean stalled = impairments.stream().anyMatch(FaultHost.DiskImpairment::stalled);
-    if (process.isNative()) {
-      nodeLauncher.setDiskStalled(process.getConfiguration(), stalled);
-    } else {
-      control.setStalled(stalled);
-      control.setFull(impairments.stream().anyMatch(FaultHost.DiskImpairment::full));
-      control.setSyncDelay(
-          impairments.stream()
-              .map(FaultHost.DiskImpairment::syncDelay)
-              .reduce(Duration.ZERO, Duration::plus));
-    }
+  private <T> Stream<T> streamImpairments(Class<T> type) {
+    return impairments.stream().filter(type::isInstance).map(type::cast);
   }
 }

@@ -11,6 +11,21 @@ interface Effect {
     return () -> List.of(StepEffect.ofProcess(process, affected ? 1 : 0));
   }
 
+  /** Returns an effect that counts nothing, and that {@code reversal} ends. */
+  static Effect revertWith(Runnable reversal) {
+    return new Effect() {
+      @Override
+      public List<StepEffect> countAffected() {
+        return List.of();
+      }
+
+      @Override
+      public void revertEffect() {
+        reversal.run();
+      }
+    };
+  }
+
   /** Returns how many processes, bytes or disk operations the step has affected. */
   List<StepEffect> countAffected() throws IOException;
 

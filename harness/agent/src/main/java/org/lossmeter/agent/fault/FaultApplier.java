@@ -13,12 +13,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Polling;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.PromotionCondition;
@@ -30,7 +30,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.action.FaultHost;
-import org.lossmeter.storage.StorageControl;
+import org.lossmeter.settings.action.ProcessActions;
 
 /** Applies the local part of each fault step, and remembers its effect. Thread-safe. */
 public final class FaultApplier {
@@ -38,6 +38,7 @@ public final class FaultApplier {
 
   private final Map<String, ManagedProcess> processes;
   private final LinkFaults links;
+  private final PowerCuts powerCuts;
   private final NodeLauncher nodeLauncher;
   private final ServerCommands serverCommands;
   private final Duration failoverDeadline;
@@ -54,6 +55,7 @@ public final class FaultApplier {
   public FaultApplier(
       Map<String, ManagedProcess> processes,
       LinkFaults links,
+      PowerCuts powerCuts,
       NodeLauncher nodeLauncher,
       ServerCommands serverCommands,
       Duration failoverDeadline,
@@ -62,6 +64,7 @@ public final class FaultApplier {
     this.serverCommands = serverCommands;
     this.processes = processes;
     this.links = links;
+    this.powerCuts = powerCuts;
     this.nodeLauncher = nodeLauncher;
     this.random = new Random(seed);
   }
@@ -134,12 +137,45 @@ public final class FaultApplier {
 
     @Override
     public void sendSignal(Signal signal, boolean autoRestart) throws IOException {
-      applied.addEffect(signalProcesses(signal, targets, autoRestart));
+      if (bound.removesPower()) {
+        removePower();
+        return;
+      }
+      List<Incarnation> running = new ArrayList<>();
+      applied.addEffect(signalProcesses(signal, targets, autoRestart, running::addAll));
+      // A graceful shutdown can outlast any timeout, for example while a commit waits for a
+      // replica.
+      if (signal == Signal.KILL) {
+        running.stream().map(Incarnation::awaitExit).forEach(CompletableFuture::join);
+      }
+    }
+
+    /** If the cut is cancelled, the power returns before the targets continue. */
+    private void removePower() throws IOException {
+      PowerCuts.Cut cut = new PowerCuts.Cut();
+      Effect stop;
+      try {
+        stop =
+            signalProcesses(
+                Signal.STOP,
+                targets,
+                true,
+                running -> powerCuts.removePower(cut, targets, running));
+      } finally {
+        applied.addEffect(Effect.revertWith(() -> powerCuts.cancelCut(cut)));
+      }
+      applied.addEffect(stop);
     }
 
     @Override
-    public void cutPower(boolean autoRestart) throws IOException {
-      applied.addEffect(cutPowerOf(targets, autoRestart));
+    public void cutPower(ProcessActions.PowerCut cut) throws IOException {
+      applied.addEffect(signalProcesses(Signal.KILL, targets, false, running -> {}));
+      for (ManagedProcess target : targets) {
+        powerCuts.finishCut(target, cut.tornWrites());
+        if (cut.autoRestart() && target.getRole() != Role.DATABASE) {
+          target.startProcess();
+        }
+      }
     }
 
     @Override
@@ -164,7 +200,7 @@ public final class FaultApplier {
     }
 
     @Override
-    public void impairDisks(DiskImpairment impairment) throws IOException {
+    public void impairDisks(DiskActions.Impairment impairment) throws IOException {
       applyToEach(target -> getDiskFaults(target).applyFault(impairment));
     }
 
@@ -250,7 +286,7 @@ public final class FaultApplier {
     if (!target.isNative()) {
       return DiskContents.takeSnapshot(target);
     }
-    Effect stop = signalProcesses(Signal.STOP, List.of(target), false);
+    Effect stop = signalProcesses(Signal.STOP, List.of(target), false, running -> {});
     try {
       nodeLauncher.takeSnapshot(
           target.getConfiguration(), target.getFiles().getSnapshotDirectory());
@@ -260,7 +296,11 @@ public final class FaultApplier {
     return true;
   }
 
-  private Effect signalProcesses(Signal signal, List<ManagedProcess> targets, boolean autoRestart)
+  private Effect signalProcesses(
+      Signal signal,
+      List<ManagedProcess> targets,
+      boolean autoRestart,
+      Consumer<List<Incarnation>> beforeSignal)
       throws IOException {
     boolean terminates = signal == Signal.KILL || signal == Signal.TERM;
     if (terminates) {
@@ -278,14 +318,9 @@ public final class FaultApplier {
       running.forEach(incarnation -> continuationCounts.merge(incarnation, 1, Integer::sum));
     }
     Map<Incarnation, Integer> countsAtSignal = Map.copyOf(continuationCounts);
-    Incarnation.sendSignal(signal, running);
-    // A graceful shutdown can outlast any timeout, for example while a commit waits for a replica.
+    Incarnation.sendSignal(signal, running, () -> beforeSignal.accept(running));
     if (signal == Signal.KILL) {
       runningByName.keySet().forEach(links::startDiscard);
-      for (ManagedProcess target : targets) {
-        getDiskFaults(target).abortStalledSyncs();
-      }
-      running.stream().map(Incarnation::awaitExit).forEach(CompletableFuture::join);
     } else if (signal == Signal.TERM) {
       shuttingDown.addAll(running);
     }
@@ -310,25 +345,6 @@ public final class FaultApplier {
     };
   }
 
-  private Effect cutPowerOf(List<ManagedProcess> targets, boolean autoRestart) throws IOException {
-    Effect effect = signalProcesses(Signal.KILL, targets, false);
-    for (ManagedProcess target : targets) {
-      long discardedBytes =
-          target.modifyFiles(
-              files ->
-                  target.isNative()
-                      ? nodeLauncher.cutPower(target.getConfiguration())
-                      : new StorageControl(files.runtimeDirectory())
-                          .cutPower(files.dataDirectory(), random));
-      target.recordEvent(
-          EventKinds.POWER_CUT, Map.of("discarded_bytes", Long.toString(discardedBytes)));
-      if (autoRestart && target.getRole() != Role.DATABASE) {
-        target.startProcess();
-      }
-    }
-    return effect;
-  }
-
   private static Effect restartProcesses(List<ManagedProcess> targets) throws IOException {
     Map<String, Incarnation> started = new HashMap<>();
     for (ManagedProcess target : targets) {
@@ -344,7 +360,7 @@ public final class FaultApplier {
   }
 
   private DiskFaults getDiskFaults(ManagedProcess target) {
-    return diskFaults.computeIfAbsent(target, process -> new DiskFaults(process, nodeLauncher));
+    return diskFaults.computeIfAbsent(target, DiskFaults::new);
   }
 
   private static List<StepEffect> countEachOnce(Set<String> targets) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.process.Commands;
 
 /**
@@ -21,6 +22,7 @@ final class Namespace {
       List.of("sh", "-c", "echo " + HelperProcess.READY_LINE + "; read -r _", "lossmeter-network");
 
   private final HelperProcess holder;
+  private @Nullable HelperProcess userHolder;
 
   private Namespace(List<String> prefix, Path directory) throws IOException {
     holder =
@@ -55,17 +57,37 @@ final class Namespace {
 
   /** Returns a command that runs {@code command} here, with the same PID, user and privileges. */
   List<String> wrapCommand(List<String> command) throws IOException {
-    // Servers refuse to run as root, so a nested user namespace restores the agent's IDs.
     List<String> prefix =
         AGENT_IS_ROOT
             ? List.of()
             : List.of(
-                "unshare",
-                "--map-user=" + readOwnId("unix:uid"),
-                "--map-group=" + readOwnId("unix:gid"),
+                "nsenter",
+                "--target=" + getUserHolder().requirePid(),
+                "--user",
+                "--preserve-credentials",
                 "setpriv",
                 "--pdeathsig=KILL");
     return wrapAdminCommand(concatCommands(prefix, command));
+  }
+
+  /**
+   * Servers refuse to run as root, so a nested user namespace restores the agent's IDs. All
+   * commands share it, so that a server can enter the namespaces of a helper, such as its FUSE
+   * volume.
+   */
+  private synchronized HelperProcess getUserHolder() throws IOException {
+    if (userHolder == null) {
+      List<String> prefix =
+          List.of(
+              "unshare",
+              "--map-user=" + readOwnId("unix:uid"),
+              "--map-group=" + readOwnId("unix:gid"));
+      userHolder =
+          HelperProcess.startProcess(
+              new ProcessBuilder(wrapAdminCommand(concatCommands(prefix, HOLDER_COMMAND))),
+              "a user namespace");
+    }
+    return userHolder;
   }
 
   /** Runs {@code command} with the right to configure this namespace, and returns its output. */
@@ -80,7 +102,10 @@ final class Namespace {
   }
 
   /** Idempotent. */
-  void releaseNamespace() {
+  synchronized void releaseNamespace() {
+    if (userHolder != null) {
+      userHolder.stopProcess();
+    }
     holder.stopProcess();
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
@@ -119,6 +120,22 @@ public final class NamespaceBackend implements NetworkBackend {
   @Override
   public LinkControl getLinkControl() {
     return linkControl;
+  }
+
+  /** No link of the system under test has a proxy. */
+  @Override
+  public void setPowerCheck(Predicate<String> hasPower) {}
+
+  @Override
+  public boolean dropPackets(List<String> senders) {
+    return linkControl instanceof PacketFilter filter && filter.setSendersDropped(senders, true);
+  }
+
+  @Override
+  public void resumeTraffic(List<String> senders) {
+    if (linkControl instanceof PacketFilter filter) {
+      filter.setSendersDropped(senders, false);
+    }
   }
 
   @Override

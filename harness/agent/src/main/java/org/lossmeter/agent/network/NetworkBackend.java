@@ -2,6 +2,7 @@ package org.lossmeter.agent.network;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkControl;
@@ -27,6 +28,18 @@ public interface NetworkBackend {
    * it.
    */
   LinkControl getLinkControl();
+
+  /** Gives the link proxies that start later the flag that they read before each delivery. */
+  void setPowerCheck(Predicate<String> hasPower);
+
+  /**
+   * Makes the kernel drop every packet from {@code senders}, in one step. Returns false if it
+   * carries none of their links.
+   */
+  boolean dropPackets(List<String> senders);
+
+  /** Ends {@link #dropPackets}, and releases what the proxies held while the power was off. */
+  void resumeTraffic(List<String> senders);
 
   /** Returns whether {@code process} must apply link rules to its own connections. */
   boolean needsRulesInProcess(ProcessPlan process);

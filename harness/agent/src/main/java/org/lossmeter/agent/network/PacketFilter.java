@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
@@ -34,6 +35,8 @@ final class PacketFilter implements LinkControl {
       """
       table ip faults {
         set discarded { type ipv4_addr . inet_service . ipv4_addr . inet_service; timeout 10m; }
+        set unpowered { type ipv4_addr; }
+        chain arrivals { type filter hook prerouting priority 0; ip saddr @unpowered drop; }
         chain counts { type filter hook forward priority 0; }
         chain drops { }
         chain resets { }
@@ -129,6 +132,21 @@ final class PacketFilter implements LinkControl {
     allCuts.addAll(cuts);
     activeCuts.addAll(cuts);
     return CompletableFuture.allOf();
+  }
+
+  /**
+   * Starts or ends dropping every packet from {@code senders}, also those to the gateway. Returns
+   * whether any of them runs in a namespace.
+   */
+  synchronized boolean setSendersDropped(List<String> senders, boolean dropped) {
+    List<String> hosts =
+        senders.stream().map(hostsByProcess::get).filter(Objects::nonNull).distinct().toList();
+    if (!hosts.isEmpty()) {
+      runScript(
+          "%s element ip faults unpowered { %s }\n"
+              .formatted(dropped ? "add" : "delete", String.join(", ", hosts)));
+    }
+    return !hosts.isEmpty();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
@@ -65,6 +66,21 @@ public final class ProxyBackend implements NetworkBackend {
   @Override
   public LinkControl getLinkControl() {
     return proxyTable;
+  }
+
+  @Override
+  public void setPowerCheck(Predicate<String> hasPower) {
+    proxyTable.setPowerCheck(hasPower);
+  }
+
+  @Override
+  public boolean dropPackets(List<String> senders) {
+    return false;
+  }
+
+  @Override
+  public void resumeTraffic(List<String> senders) {
+    proxyTable.refreshLinks();
   }
 
   /** Database servers reach their peers only through the proxies. */

@@ -41,7 +41,7 @@ final class FailureTracker {
   }
 
   /** Returns the last errors that the latest incarnation logged. */
-  synchronized String readCause() {
+  private String readCause() {
     return ErrorLines.readCause(logFile, logOffset);
   }
 

@@ -63,11 +63,18 @@ public final class Incarnation {
 
   /** Signals all {@code targets} at once. */
   public static void sendSignal(Signal signal, List<Incarnation> targets) throws IOException {
+    sendSignal(signal, targets, () -> {});
+  }
+
+  /** Runs {@code beforeSignal} once the signal's effect counts as planned. */
+  public static void sendSignal(Signal signal, List<Incarnation> targets, Runnable beforeSignal)
+      throws IOException {
     switch (signal) {
       case KILL, TERM -> targets.forEach(Incarnation::planExit);
       case STOP -> targets.forEach(Incarnation::planStop);
       case CONT -> targets.forEach(target -> target.activeStopCount.set(0));
     }
+    beforeSignal.run();
     List<Incarnation> interrupted =
         targets.stream()
             .filter(target -> signal == Signal.TERM && target.shutsDownOnInterrupt && target.ready)
@@ -113,9 +120,9 @@ public final class Incarnation {
     return OsProcesses.isStopped(process.toHandle());
   }
 
-  /** Returns how many threads are blocked in the kernel, as on a stalled disk. Blocks briefly. */
-  public int countBlockedThreads() throws IOException {
-    return OsProcesses.countBlockedThreads(tree.listHandles());
+  /** Returns the live processes quickly, and may miss one that has just started. */
+  public List<ProcessHandle> sampleHandles() {
+    return tree.sampleHandles();
   }
 
   public boolean isAlive() {

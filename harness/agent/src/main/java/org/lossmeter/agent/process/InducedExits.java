@@ -1,7 +1,6 @@
 package org.lossmeter.agent.process;
 
 import java.util.Set;
-import org.lossmeter.storage.StorageControl;
 
 /**
  * Recognizes the exits that a database node performs itself because of a fault step or a restore.
@@ -25,6 +24,8 @@ final class InducedExits {
   private boolean damageKnown;
 
   private boolean startFailed;
+  private long seenCrashCount;
+  private long unplannedCrashCount;
 
   /** {@code nextIncarnation} may refuse to start on the wiped disk. */
   synchronized void recordWipe(int nextIncarnation) {
@@ -68,11 +69,10 @@ final class InducedExits {
   /**
    * Returns whether the exit of {@code incarnation} was induced.
    *
-   * @param cause the last errors in its log
+   * @param diskRefused whether a step has just made one of its disk operations fail
    */
-  synchronized boolean recordExit(int incarnation, boolean wasReady, String cause) {
-    if (cause.contains(StorageControl.FULL_FAULT_MESSAGE)
-        || (incarnation == incarnationAfterWipe && !wasReady)) {
+  synchronized boolean recordExit(int incarnation, boolean wasReady, boolean diskRefused) {
+    if (diskRefused || (incarnation == incarnationAfterWipe && !wasReady)) {
       return true;
     }
     if (incarnation >= firstRestoreIncarnation) {
@@ -81,6 +81,18 @@ final class InducedExits {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns how many of a supervised server's {@code crashCount} crashes no step has induced. Those
+   * since the last call were induced if {@code diskRefused}.
+   */
+  synchronized long countUnplannedCrashes(long crashCount, boolean diskRefused) {
+    if (crashCount > seenCrashCount) {
+      unplannedCrashCount += diskRefused ? 0 : crashCount - seenCrashCount;
+      seenCrashCount = crashCount;
+    }
+    return unplannedCrashCount;
   }
 
   /** Returns false if another process ended this one with a signal. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +41,11 @@ public final class ManagedProcess {
   /** With less free space, the machine's disk counts as full. */
   private static final long MIN_FREE_BYTES = 4 << 20;
 
+  /** A server may take this long to exit after a step has made a disk operation fail. */
+  private static final Duration DISK_EXIT_DELAY = Duration.ofSeconds(30);
+
   private final ProcessLauncher launcher;
+  private final StorageControl disk;
   private final Consumer<Incarnation> startListener;
   private final Consumer<ProcessConfiguration> exitListener;
   private final Runnable changeListener;
@@ -51,6 +56,7 @@ public final class ManagedProcess {
   private final List<Incarnation> incarnations = new CopyOnWriteArrayList<>();
   private final AtomicLong unplannedExits = new AtomicLong();
   private final AtomicLong fullDiskSampleCount = new AtomicLong();
+  private final AtomicLong failedVolumeSampleCount = new AtomicLong();
   private final Object restoreLock = new Object();
   private volatile boolean autoRestart;
   private volatile boolean retired;
@@ -81,11 +87,13 @@ public final class ManagedProcess {
       eventLog.record(EventKinds.LOCAL_PROGRAMS, launcher.process().name(), Map.of());
     }
     this.failures = new FailureTracker(launcher.process(), launcher.files().getLogFile());
+    this.disk = new StorageControl(launcher.files().runtimeDirectory());
+    launcher.nodeLauncher().setNetworkWrapper(getName(), this::wrapCommand);
     this.inheritedCount = launcher.readLastIncarnation();
     if (inheritedCount > 0) {
       unplannedExits.set(1);
-      new StorageControl(launcher.files().runtimeDirectory()).resetState();
     }
+    disk.resetState();
   }
 
   /**
@@ -170,6 +178,7 @@ public final class ManagedProcess {
   /** Detects SIGSTOP, which Java does not report to the parent. Call it periodically. */
   public void checkProcessState() {
     sampleFreeSpace();
+    sampleVolume();
     findRunning()
         .ifPresent(
             incarnation -> {
@@ -270,13 +279,24 @@ public final class ManagedProcess {
     return Map.of(
         UnplannedFault.Kind.EXITED,
         unplannedExits.get()
-            + incarnations.stream().mapToLong(Incarnation::countServerCrashes).sum(),
+            + inducedExits.countUnplannedCrashes(
+                incarnations.stream().mapToLong(Incarnation::countServerCrashes).sum(),
+                disk.hasRefusedWithin(DISK_EXIT_DELAY)),
         UnplannedFault.Kind.STOPPED,
         countUnplannedStopSamples(),
         UnplannedFault.Kind.AGENT_RESTARTED,
         (long) inheritedCount,
         UnplannedFault.Kind.DISK_FULL,
-        fullDiskSampleCount.get());
+        fullDiskSampleCount.get(),
+        UnplannedFault.Kind.VOLUME_FAILED,
+        sampleVolume());
+  }
+
+  /** Returns how often the node's volume has been seen stopped or dead. */
+  private long sampleVolume() {
+    boolean failed =
+        getRole() == Role.DATABASE && getNodeLauncher().hasVolumeFailed(getConfiguration());
+    return failedVolumeSampleCount.addAndGet(failed ? 1 : 0);
   }
 
   /** Rises when a process other than the agent ends this one, and while it keeps it stopped. */
@@ -322,7 +342,7 @@ public final class ManagedProcess {
           getRole() == Role.DATABASE
               && InducedExits.isOwnExit(incarnation.getExitCode())
               && inducedExits.recordExit(
-                  configuration.incarnation(), incarnation.wasReady(), failures.readCause());
+                  configuration.incarnation(), incarnation.wasReady(), wasDiskRefused(incarnation));
     }
     if (!planned) {
       unplannedExits.incrementAndGet();
@@ -337,6 +357,10 @@ public final class ManagedProcess {
     exitListener.accept(configuration);
     changeListener.run();
     scheduleRestart(RESTART_INTERVAL.minus(incarnation.getAge()));
+  }
+
+  private boolean wasDiskRefused(Incarnation incarnation) {
+    return disk.hasRefusedWithin(Collections.min(List.of(incarnation.getAge(), DISK_EXIT_DELAY)));
   }
 
   private Incarnation launchOrScheduleRetry() throws IOException {

@@ -5,11 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Polling;
@@ -22,9 +20,6 @@ import org.lossmeter.settings.Signal;
  */
 public final class OsProcesses {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
-
-  /** Longer than one operation of a working disk. */
-  private static final Duration MIN_BLOCKED_DURATION = Duration.ofMillis(50);
 
   private OsProcesses() {}
 
@@ -64,35 +59,6 @@ public final class OsProcesses {
             handles.stream()
                 .flatMap(handle -> ProcessStat.readThreads(handle).stream())
                 .allMatch(condition));
-  }
-
-  /**
-   * Returns how many threads of {@code handles} stay in one uninterruptible sleep for {@link
-   * #MIN_BLOCKED_DURATION}.
-   */
-  static int countBlockedThreads(List<ProcessHandle> handles) throws IOException {
-    Set<Map.Entry<Path, String>> blocked = readUninterruptibleThreads(handles).entrySet();
-    Polling.waitUntil(
-        MIN_BLOCKED_DURATION,
-        () -> {
-          blocked.retainAll(readUninterruptibleThreads(handles).entrySet());
-          return blocked.isEmpty();
-        });
-    return blocked.size();
-  }
-
-  /** Returns the context switch count of each thread in state D. It changes if the thread runs. */
-  private static Map<Path, String> readUninterruptibleThreads(List<ProcessHandle> handles) {
-    Map<Path, String> switchCounts = new HashMap<>();
-    for (ProcessHandle handle : handles) {
-      for (Path thread : ProcessStat.listThreadDirectories(handle)) {
-        String status = readStatus(thread);
-        if (findField(status, "State").orElse("").startsWith("D")) {
-          switchCounts.put(thread, findSwitchCount(status));
-        }
-      }
-    }
-    return switchCounts;
   }
 
   /** Returns the main thread's context switch count, which changes with each new stop. */

@@ -80,9 +80,12 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
     return state == 'Z' || state == 'X';
   }
 
-  /** After SIGSTOP, a thread that waits for the disk stops before it returns to user space. */
+  /**
+   * After SIGSTOP, a thread that waits for the disk stops before it returns to user space. A FUSE
+   * volume parks such a thread in state t.
+   */
   boolean isSuspended() {
-    return isStopped() || hasExited() || state == 'D';
+    return isStopped() || hasExited() || state == 'D' || state == 't';
   }
 
   private static long sumUserAndSystemNanos(String[] fields, int userIndex) {

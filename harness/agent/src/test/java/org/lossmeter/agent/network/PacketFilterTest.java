@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.LaunchCommand;
@@ -47,16 +49,46 @@ class PacketFilterTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void healDeliversTheBufferOfADeadSenderOrResetsItsDiscardedConnection(boolean discarded)
-      throws IOException {
+  @BeforeEach
+  void requireNamespaces() {
     try {
       NamespaceBackend.checkMachine(
           SettingsLoader.load(null, List.of("conditions.network=namespace"), 2));
     } catch (UsageException e) {
       Assumptions.abort(e.getMessage());
     }
+  }
+
+  /** No port is open, so a refusal shows that a packet of the unpowered node has arrived. */
+  @Test
+  void noPacketLeavesAnUnpoweredNodeForAPeerOrTheGateway() throws IOException {
+    RoutedNetwork network = new RoutedNetwork(Path.of("/"));
+    try {
+      network.connectNodes(List.of(SENDER, RECEIVER));
+      PacketFilter filter = PacketFilter.installFilter(network, Map.of("sender", SENDER.host()));
+      List<Namespace> dialers = List.of(network.getNode(RECEIVER.host()), network.getRouter());
+      String script =
+          "LC_ALL=C timeout $0 bash -c ': </dev/tcp/%s/%s' || true"
+              .formatted(SENDER.host(), SENDER.port());
+
+      assertThat(filter.setSendersDropped(List.of("worker"), true)).isFalse();
+      assertThat(filter.setSendersDropped(List.of("sender"), true)).isTrue();
+      for (Namespace dialer : dialers) {
+        assertThat(dialer.runCommand("sh", "-c", script, "0.5")).isEmpty();
+      }
+      filter.setSendersDropped(List.of("sender"), false);
+      for (Namespace dialer : dialers) {
+        assertThat(dialer.runCommand("sh", "-c", script, "60")).contains("refused");
+      }
+    } finally {
+      network.releaseNamespaces();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void healDeliversTheBufferOfADeadSenderOrResetsItsDiscardedConnection(boolean discarded)
+      throws IOException {
     RoutedNetwork network = new RoutedNetwork(Path.of("/"));
     try {
       network.connectNodes(List.of(SENDER, RECEIVER));

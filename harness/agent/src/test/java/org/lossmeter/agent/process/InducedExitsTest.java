@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.storage.StorageControl;
 
 class InducedExitsTest {
-  private static final String CRASH = "java.lang.OutOfMemoryError";
-
   private final InducedExits exits = new InducedExits();
 
   @ParameterizedTest
@@ -20,38 +17,45 @@ class InducedExitsTest {
 
   @Test
   void onlyTheRefusalOfAStepExplainsAFullDisk() {
-    assertThat(exits.recordExit(1, true, "IOException: " + StorageControl.FULL_FAULT_MESSAGE))
-        .isTrue();
-    assertThat(exits.recordExit(2, true, "IOException: No space left on device")).isFalse();
+    assertThat(exits.recordExit(1, true, /* diskRefused= */ true)).isTrue();
+    assertThat(exits.recordExit(2, true, /* diskRefused= */ false)).isFalse();
+  }
+
+  @Test
+  void refusalExplainsOnlyTheSupervisedCrashesThatFollowIt() {
+    assertThat(exits.countUnplannedCrashes(1, /* diskRefused= */ false)).isEqualTo(1);
+    assertThat(exits.countUnplannedCrashes(3, /* diskRefused= */ true)).isEqualTo(1);
+    assertThat(exits.countUnplannedCrashes(3, /* diskRefused= */ false)).isEqualTo(1);
+    assertThat(exits.countUnplannedCrashes(4, /* diskRefused= */ false)).isEqualTo(2);
   }
 
   @Test
   void wipeExplainsOnlyTheFailureOfTheNextStart() {
     exits.recordWipe(2);
 
-    assertThat(exits.recordExit(2, false, CRASH)).isTrue();
-    assertThat(exits.recordExit(2, true, CRASH)).isFalse();
-    assertThat(exits.recordExit(3, false, CRASH)).isFalse();
+    assertThat(exits.recordExit(2, false, false)).isTrue();
+    assertThat(exits.recordExit(2, true, false)).isFalse();
+    assertThat(exits.recordExit(3, false, false)).isFalse();
   }
 
   @Test
   void restoreExplainsNoExitOfAnEarlierIncarnationAndNoneAfterItsEnd() {
     exits.beginRestore(2);
 
-    assertThat(exits.recordExit(1, true, CRASH)).isFalse();
-    assertThat(exits.recordExit(2, true, CRASH)).isTrue();
+    assertThat(exits.recordExit(1, true, false)).isFalse();
+    assertThat(exits.recordExit(2, true, false)).isTrue();
     assertThat(exits.endRestore(3)).isFalse();
-    assertThat(exits.recordExit(3, true, CRASH)).isFalse();
+    assertThat(exits.recordExit(3, true, false)).isFalse();
   }
 
   @Test
   void crashThatTheRestoreDoesNotRepairIsUnplanned() {
     exits.beginRestore(2);
-    exits.recordExit(2, true, CRASH);
+    exits.recordExit(2, true, false);
     assertThat(exits.endRestore(2)).isTrue();
 
     exits.beginRestore(3);
-    exits.recordExit(3, false, CRASH);
+    exits.recordExit(3, false, false);
     assertThat(exits.endRestore(3)).isFalse();
   }
 }

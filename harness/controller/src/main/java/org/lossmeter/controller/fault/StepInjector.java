@@ -143,13 +143,7 @@ public final class StepInjector {
 
   /** Stalls every link of {@code processes} until {@link #restoreLinks}. */
   CompletableFuture<Void> silenceLinks(List<String> processes) {
-    return silenceLinks(processes, listAllProcesses());
-  }
-
-  /** Like the other overload, for the links to {@code peers}. */
-  CompletableFuture<Void> silenceLinks(List<String> processes, List<String> peers) {
-    return Futures.awaitAll(
-        processes.stream().map(process -> sendStep(bindSilence(process, peers))));
+    return Futures.awaitAll(processes.stream().map(process -> sendStep(bindSilence(process))));
   }
 
   /** Never fails, so that the restart that follows is still attempted. */
@@ -163,8 +157,8 @@ public final class StepInjector {
             .map(process -> healProcesses(formatSilenceId(process), List.of(process))));
   }
 
-  private BoundStep bindSilence(String target, List<String> peers) {
-    List<String> others = peers.stream().filter(name -> !name.equals(target)).toList();
+  private BoundStep bindSilence(String target) {
+    List<String> others = listAllProcesses().stream().filter(name -> !name.equals(target)).toList();
     return new BoundStep(
         formatSilenceId(target),
         FaultStep.of(new LinkActions.Stall(Direction.BOTH)),

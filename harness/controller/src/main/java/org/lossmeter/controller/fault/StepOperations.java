@@ -21,6 +21,8 @@ import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.ProcessActions;
 import org.lossmeter.settings.action.StepDriver;
 
 /** Carries out what the action of one bound step asks for, and observes the effects. */
@@ -167,24 +169,40 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> applyPart(FaultStep part) {
-    return applyPart(part, selectTargets(role -> role != Role.CONTROLLER));
+    return sendPart(bindPart(part));
   }
 
-  private CompletableFuture<Void> applyPart(FaultStep part, List<String> targets) {
+  private BoundStep bindPart(FaultStep part) {
+    return new BoundStep(
+        bound.id() + "part", part, selectTargets(role -> role != Role.CONTROLLER), List.of());
+  }
+
+  private CompletableFuture<Void> sendPart(BoundStep part) {
     if (lifted) {
       return CompletableFuture.failedFuture(new CancellationException("the step was lifted"));
     }
-    finalPart = new BoundStep(bound.id() + "part", part, targets, List.of());
+    finalPart = part;
     return injector
         .sendStep(finalPart)
         .whenComplete((unused, failure) -> partFailed |= failure != null);
   }
 
+  /** Each machine has its own flag, which it clears between the request and its reply. */
   @Override
-  public CompletableFuture<Void> suspendTargets() {
-    return new PowerCutStall(
-            context, selectTargets(role -> role != Role.CONTROLLER), this::applyPart)
-        .suspendTargets();
+  public CompletableFuture<Void> removePower() {
+    BoundStep part =
+        bindPart(FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true))).withPowerRemoval();
+    int machineCount = context.agents().getHosts(part.targets()).size();
+    long startMillis = context.clock().getMillis();
+    return sendPart(part)
+        .thenRun(
+            () -> {
+              if (machineCount > 1) {
+                setRemark(
+                    "%s machines lost power within %sms"
+                        .formatted(machineCount, context.clock().getMillis() - startMillis + 1));
+              }
+            });
   }
 
   @Override

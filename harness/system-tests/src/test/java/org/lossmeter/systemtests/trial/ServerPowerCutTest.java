@@ -3,6 +3,7 @@ package org.lossmeter.systemtests.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -17,9 +18,12 @@ class ServerPowerCutTest {
   private static final String SEPARATE_STEPS =
       "fault.steps="
           + List.of(
+              "{action: disk-delay, target: replicas, delay: 500ms}",
+              "{action: wait, duration: 700ms}",
               "{action: power-cut, target: replica-1}",
               "{action: power-cut, target: replica-2}",
               "{name: fault, action: power-cut, target: primary}",
+              "{action: heal}",
               "{action: restart, target: replicas}");
 
   /**
@@ -50,6 +54,35 @@ class ServerPowerCutTest {
       trial.awaitResult(expectedExitCode);
 
       assertThat(trial.process.readStdout()).contains(expectedText);
+    }
+  }
+
+  @Test
+  void exitOfAVolumeIsAHarnessFailure(@TempDir Path directory) throws Exception {
+    String[] settings = {
+      "database.type=postgresql", "fault.type=power-cut", "load.rate=200", "load.on_timeout=close"
+    };
+    AdapterContractTest.assumeRunnable(List.of(settings));
+    try (RunningTrial trial = new RunningTrial(directory, settings)) {
+      ProcessHandle agent = trial.awaitLoad().get("database-2").parent().orElseThrow();
+
+      agent
+          .children()
+          .filter(child -> readCommandLine(child).matches("(?s).*VolumeMain.*/database-2.*"))
+          .findFirst()
+          .orElseThrow()
+          .destroyForcibly();
+
+      assertThat(trial.awaitResult(4).toString()).contains("harness_failed", "volume_failed");
+    }
+  }
+
+  /** {@code ProcessHandle.info} truncates a long command line. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
+    } catch (IOException exited) {
+      return "";
     }
   }
 

@@ -3,11 +3,12 @@ package org.lossmeter.network.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** The direction from the socket to the handlers of the dialing side. */
 final class InboundQueue extends LinkQueue {
-  InboundQueue(ChannelHandlerContext context, Duration latency) {
-    super(context, latency);
+  InboundQueue(ChannelHandlerContext context, Duration latency, BooleanSupplier senderHasPower) {
+    super(context, latency, senderHasPower);
   }
 
   @Override

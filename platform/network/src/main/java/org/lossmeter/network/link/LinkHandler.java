@@ -46,20 +46,22 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
    * before {@link #refreshRules}.
    *
    * @param impairments returns the current impairment from a sender to a receiver
+   * @param hasPower whether bytes may leave a process
    */
   public LinkHandler(
       Channel channel,
       String self,
       String peer,
       Duration latency,
-      BiFunction<String, String, Impairment> impairments) {
+      BiFunction<String, String, Impairment> impairments,
+      Predicate<String> hasPower) {
     this.self = self;
     this.peer = peer;
     this.impairments = impairments;
     channel.config().setAutoClose(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     ownContext = channel.pipeline().addFirst(this).context(this);
-    outbound = new OutboundQueue(ownContext, latency);
-    inbound = new InboundQueue(ownContext, latency);
+    outbound = new OutboundQueue(ownContext, latency, () -> hasPower.test(self));
+    inbound = new InboundQueue(ownContext, latency, () -> hasPower.test(peer));
     channel.closeFuture().addListener(closed -> discardQueues());
   }
 

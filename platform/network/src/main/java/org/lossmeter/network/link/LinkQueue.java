@@ -9,12 +9,13 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One direction of an emulated link: a FIFO queue that delivers bytes, and finally the end of the
- * stream, when their delay has passed and no stall applies. The receiver always gets a prefix of
- * what was sent. Confined to the channel's event loop.
+ * stream, when their delay has passed, no stall applies and the sender has power. The receiver
+ * always gets a prefix of what was sent. Confined to the channel's event loop.
  */
 abstract class LinkQueue {
   /** A stalled or limited link accepts about as much as a TCP send buffer. */
@@ -35,6 +36,7 @@ abstract class LinkQueue {
 
   final ChannelHandlerContext context;
   private final long latencyNanos;
+  private final BooleanSupplier senderHasPower;
   private final Queue<Segment> segments = new ArrayDeque<>();
   private Impairment impairment = Impairment.NONE;
   private @Nullable Future<?> timer;
@@ -43,7 +45,8 @@ abstract class LinkQueue {
   private boolean full;
   private boolean ended;
 
-  LinkQueue(ChannelHandlerContext context, Duration latency) {
+  LinkQueue(ChannelHandlerContext context, Duration latency, BooleanSupplier senderHasPower) {
+    this.senderHasPower = senderHasPower;
     this.context = context;
     this.latencyNanos = latency.toNanos();
     this.nextDeliveryNanos = context.executor().ticker().nanoTime();
@@ -63,7 +66,11 @@ abstract class LinkQueue {
 
   /** Returns whether bytes may bypass this queue. */
   final boolean isTransparent() {
-    return latencyNanos == 0 && !impairment.hasRules() && heldBytes == 0 && !ended;
+    return latencyNanos == 0
+        && !impairment.hasRules()
+        && heldBytes == 0
+        && !ended
+        && senderHasPower.getAsBoolean();
   }
 
   final Impairment getImpairment() {
@@ -137,7 +144,7 @@ abstract class LinkQueue {
   final void deliverDueSegments() {
     boolean delivered = false;
     boolean endReached = false;
-    while (!impairment.stalled() && !segments.isEmpty()) {
+    while (!impairment.stalled() && !segments.isEmpty() && senderHasPower.getAsBoolean()) {
       long nowNanos = context.executor().ticker().nanoTime();
       long ageNanos = nowNanos - segments.element().arrivalNanos();
       long remainingNanos =

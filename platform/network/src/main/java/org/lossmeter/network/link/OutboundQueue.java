@@ -5,13 +5,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** The direction from the handlers of the dialing side to the socket. */
 final class OutboundQueue extends LinkQueue {
   private static final int WRITABILITY_INDEX = 8;
 
-  OutboundQueue(ChannelHandlerContext context, Duration latency) {
-    super(context, latency);
+  OutboundQueue(ChannelHandlerContext context, Duration latency, BooleanSupplier senderHasPower) {
+    super(context, latency, senderHasPower);
   }
 
   @Override

@@ -13,7 +13,18 @@ import org.lossmeter.settings.WipeMode;
 public final class DiskActions {
   private DiskActions() {}
 
-  private interface Impairment extends FaultAction {
+  /** A state of the disk that lasts as long as its step. */
+  public sealed interface Impairment extends FaultAction {
+    @Override
+    default ActionProperties describeProperties() {
+      return new ActionProperties(Impact.DISRUPTION, Evidence.DISK_OPERATIONS);
+    }
+
+    @Override
+    default void applyOn(FaultHost host) throws IOException {
+      host.impairDisks(this);
+    }
+
     @Override
     default boolean hasLastingEffect() {
       return true;
@@ -21,32 +32,13 @@ public final class DiskActions {
   }
 
   /** Blocks every sync. */
-  public record Stall() implements Impairment {
-    @Override
-    public ActionProperties describeProperties() {
-      return new ActionProperties(Impact.DISRUPTION, Evidence.DISK_OPERATIONS);
-    }
+  public record Stall() implements Impairment {}
 
-    @Override
-    public void applyOn(FaultHost host) throws IOException {
-      host.impairDisks(
-          new FaultHost.DiskImpairment(/* stalled= */ true, /* full= */ false, Duration.ZERO));
-    }
-  }
+  /** Fails every write that extends a file, with ENOSPC. */
+  public record Full() implements Impairment {}
 
-  /** Fails every write. */
-  public record Full() implements Impairment {
-    @Override
-    public ActionProperties describeProperties() {
-      return new ActionProperties(Impact.DISRUPTION, Evidence.DISK_OPERATIONS);
-    }
-
-    @Override
-    public void applyOn(FaultHost host) throws IOException {
-      host.impairDisks(
-          new FaultHost.DiskImpairment(/* stalled= */ false, /* full= */ true, Duration.ZERO));
-    }
-  }
+  /** Fails every sync with EIO. */
+  public record Failure() implements Impairment {}
 
   /** Adds {@code delay} to every sync. */
   public record Delay(Duration delay) implements Impairment {
@@ -57,12 +49,6 @@ public final class DiskActions {
     @Override
     public ActionProperties describeProperties() {
       return new ActionProperties(Impact.SLOWDOWN, Evidence.DISK_OPERATIONS);
-    }
-
-    @Override
-    public void applyOn(FaultHost host) throws IOException {
-      host.impairDisks(
-          new FaultHost.DiskImpairment(/* stalled= */ false, /* full= */ false, delay));
     }
   }
 

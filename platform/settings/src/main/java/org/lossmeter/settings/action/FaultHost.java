@@ -10,7 +10,7 @@ public interface FaultHost {
   void sendSignal(Signal signal, boolean autoRestart) throws IOException;
 
   /** Kills the targets and discards their unsynced bytes. */
-  void cutPower(boolean autoRestart) throws IOException;
+  void cutPower(ProcessActions.PowerCut cut) throws IOException;
 
   void restartTargets() throws IOException;
 
@@ -18,7 +18,7 @@ public interface FaultHost {
 
   void wipeDisks(DiskActions.Wipe wipe) throws IOException;
 
-  void impairDisks(DiskImpairment impairment) throws IOException;
+  void impairDisks(DiskActions.Impairment impairment) throws IOException;
 
   void stallLinks(Direction direction) throws IOException;
 
@@ -36,7 +36,4 @@ public interface FaultHost {
   void purgeRelayLogs() throws IOException;
 
   void changeSetting(String name, String value) throws IOException;
-
-  /** The state of a disk while a step lasts. */
-  record DiskImpairment(boolean stalled, boolean full, Duration syncDelay) {}
 }

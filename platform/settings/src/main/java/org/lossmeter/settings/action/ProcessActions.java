@@ -1,5 +1,6 @@
 package org.lossmeter.settings.action;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -72,12 +73,23 @@ public final class ProcessActions {
   }
 
   /**
-   * Freezes every target before it kills any, so that no target outlives another. The links of a
-   * target that stays down are silent until its restart, as those of a machine without power are.
+   * Ends the targets' syncs and traffic at one instant, and then kills them. The links of a target
+   * that stays down are silent until its restart, as those of a machine without power are.
+   *
+   * @param tornWrites whether a real server's files keep their unsynced bytes up to a point inside
+   *     a write
    */
-  public record PowerCut(boolean autoRestart) implements FaultAction {
+  public record PowerCut(
+      boolean autoRestart, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tornWrites)
+      implements FaultAction {
     public PowerCut(StepFields fields) {
-      this(readAutoRestart(fields));
+      this(
+          readAutoRestart(fields),
+          fields.findValue("torn_writes").map(Value::asBoolean).orElse(false));
+    }
+
+    public PowerCut(boolean autoRestart) {
+      this(autoRestart, false);
     }
 
     @Override
@@ -88,7 +100,7 @@ public final class ProcessActions {
     @Override
     public CompletableFuture<Void> injectFault(StepDriver driver) {
       return driver
-          .suspendTargets()
+          .removePower()
           .thenCompose(unused -> driver.silenceLinks(autoRestart))
           .thenCompose(unused -> driver.applyOnAgents())
           .thenCompose(unused -> driver.discardHeldBytes());
@@ -96,7 +108,7 @@ public final class ProcessActions {
 
     @Override
     public void applyOn(FaultHost host) throws IOException {
-      host.cutPower(autoRestart);
+      host.cutPower(this);
     }
 
     @Override

@@ -21,10 +21,10 @@ public interface StepDriver {
   CompletableFuture<Void> applyPart(FaultStep part);
 
   /**
-   * Ends the targets' progress before a power cut: by SIGSTOP or, for a replica whose running fsync
-   * would still complete, by an earlier disk stall.
+   * The instant of a power cut: the targets' syncs and traffic end, and their processes stop. It
+   * lasts until {@link #applyOnAgents} kills them, or until the step's effect ends.
    */
-  CompletableFuture<Void> suspendTargets();
+  CompletableFuture<Void> removePower();
 
   /** Stalls the links of each target that stays down, until {@link #restoreLinks}. */
   CompletableFuture<Void> silenceLinks(boolean autoRestart);

@@ -1,0 +1,172 @@
+package org.lossmeter.agent.fault;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.lossmeter.agent.network.NetworkBackend;
+import org.lossmeter.agent.process.Incarnation;
+import org.lossmeter.agent.process.ManagedProcess;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.Libc;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.storage.DiscardedWrites;
+import org.lossmeter.storage.PowerSupply;
+import org.lossmeter.storage.StorageControl;
+
+/**
+ * The power of an attempt's processes on this machine. One store to the {@link PowerSupply} ends
+ * the syncs and the proxied traffic of all targets, and SIGSTOP follows for the connections that
+ * have no proxy. Thread-safe.
+ */
+public final class PowerCuts {
+  private final NetworkBackend network;
+  private final PowerSupply supply;
+  private final Map<String, Integer> numbersByNode;
+  private final Random random;
+  private final Map<ManagedProcess, Cut> activeCuts = new HashMap<>();
+
+  /** One instant, with the details for its targets' events. Compared by identity. */
+  static final class Cut {
+    private final Map<String, String> details = new TreeMap<>();
+  }
+
+  /** Call it before the links start. {@code dataDirectory} contains those of the processes. */
+  public PowerCuts(AttemptPlan plan, NetworkBackend network, Path dataDirectory)
+      throws IOException {
+    this.network = network;
+    this.random = new Random(plan.settings().seed());
+    this.supply = new PowerSupply(dataDirectory);
+    this.numbersByNode =
+        plan.getProcesses(Role.DATABASE).stream()
+            .collect(Collectors.toMap(ProcessPlan::name, ProcessPlan::number));
+    // An earlier agent may have died during a cut.
+    supply.setPower(numbersByNode.values(), true);
+    if (plan.settings().fault().steps().stream()
+        .anyMatch(step -> step.action() == Action.POWER_CUT)) {
+      BlockingTasks.EXECUTOR.execute(Libc::loadLibrary);
+    }
+    network.setPowerCheck(
+        process -> {
+          Integer number = numbersByNode.get(process);
+          return number == null || supply.hasPower(number);
+        });
+  }
+
+  /**
+   * Cuts the power of {@code targets}, and stops {@code running}, their incarnations. Everything
+   * slow happens before the first packet is dropped.
+   */
+  synchronized void removePower(Cut cut, List<ManagedProcess> targets, List<Incarnation> running) {
+    List<String> nodes =
+        listNodes(targets.stream().filter(target -> !activeCuts.containsKey(target)).toList());
+    List<Integer> numbers = listNumbers(nodes);
+    int[] processIds =
+        running.stream()
+            .flatMap(incarnation -> incarnation.sampleHandles().stream())
+            .mapToInt(handle -> (int) handle.pid())
+            .toArray();
+    Libc.loadLibrary();
+
+    long dropNanos = System.nanoTime();
+    boolean droppedPackets = network.dropPackets(nodes);
+    supply.setPower(numbers, false);
+    long flagNanos = System.nanoTime();
+    for (int processId : processIds) {
+      Libc.kill(processId, Libc.SIGSTOP);
+    }
+    long stopNanos = System.nanoTime();
+
+    Instant flagTime = Instant.now().minusNanos(System.nanoTime() - flagNanos);
+    targets.forEach(target -> activeCuts.put(target, cut));
+    cut.details.put("cut_at", flagTime.truncatedTo(ChronoUnit.MICROS).toString());
+    cut.details.put("stop_lag_micros", formatMicros(stopNanos - flagNanos));
+    if (droppedPackets) {
+      cut.details.put("packet_drop_lead_micros", formatMicros(flagNanos - dropNanos));
+    }
+  }
+
+  /** Ends {@code cut} for those of its targets that {@link #finishCut} has not reached. */
+  synchronized void cancelCut(Cut cut) {
+    restorePower(activeCuts.keySet().stream().filter(key -> activeCuts.get(key) == cut).toList());
+  }
+
+  /**
+   * Discards the unsynced writes of {@code target}, which has received SIGKILL, and waits for its
+   * exit. Its disk then works again, so the caller must keep its links silent.
+   */
+  void finishCut(ManagedProcess target, boolean tornWrites) throws IOException {
+    Map<String, String> details = new TreeMap<>();
+    try {
+      DiscardedWrites discarded = discardWrites(target, tornWrites);
+      details.put("discarded_bytes", Long.toString(discarded.byteCount()));
+      if (tornWrites && target.isNative()) {
+        details.put("torn_writes", Integer.toString(discarded.tornCount()));
+      }
+      target.awaitExit().join();
+    } finally {
+      synchronized (this) {
+        Cut cut = activeCuts.get(target);
+        if (cut != null) {
+          details.putAll(cut.details);
+          restorePower(List.of(target));
+        }
+      }
+    }
+    target.recordEvent(EventKinds.POWER_CUT, details);
+  }
+
+  private DiscardedWrites discardWrites(ManagedProcess target, boolean tornWrites)
+      throws IOException {
+    if (target.isNative()) {
+      return target
+          .getNodeLauncher()
+          .cutPower(
+              target.getConfiguration(),
+              tornWrites ? OptionalLong.of(random.nextLong()) : OptionalLong.empty());
+    }
+    long byteCount =
+        target.modifyFiles(
+            files ->
+                new StorageControl(files.runtimeDirectory())
+                    .cutPower(files.dataDirectory(), random));
+    return new DiscardedWrites(byteCount, 0);
+  }
+
+  private void restorePower(List<ManagedProcess> targets) {
+    targets.forEach(activeCuts::remove);
+    List<String> nodes = listNodes(targets);
+    if (!nodes.isEmpty()) {
+      supply.setPower(listNumbers(nodes), true);
+      network.resumeTraffic(nodes);
+    }
+  }
+
+  private List<String> listNodes(List<ManagedProcess> targets) {
+    return targets.stream()
+        .map(ManagedProcess::getName)
+        .filter(numbersByNode::containsKey)
+        .toList();
+  }
+
+  private List<Integer> listNumbers(List<String> nodes) {
+    return nodes.stream().map(node -> Objects.requireNonNull(numbersByNode.get(node))).toList();
+  }
+
+  private static String formatMicros(long nanos) {
+    return Long.toString(TimeUnit.NANOSECONDS.toMicros(nanos));
+  }
+}

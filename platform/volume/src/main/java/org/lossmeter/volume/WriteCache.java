@@ -1,0 +1,183 @@
+package org.lossmeter.volume;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.storage.DiscardedWrites;
+
+/**
+ * The volatile part of a disk. Each change goes to the backing file at once, and an undo log holds
+ * the bytes that it replaced until it is durable. Not thread-safe.
+ */
+final class WriteCache {
+  /** Linux's default vm.dirty_expire_centisecs, after which it writes a page back unasked. */
+  static final long WRITEBACK_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Beyond this size the oldest changes are written back, which cannot cause a loss. */
+  static final int MAX_UNDO_BYTES = 32 << 20;
+
+  private static final int RECORD_OVERHEAD_BYTES = 160;
+  private static final int MAX_UNDONE_TRUNCATION_BYTES = 1 << 20;
+  private static final int SECTOR_BYTES = 512;
+
+  /** {@code length} is the number of bytes written, and 0 for a change of the size. */
+  private record UndoRecord(
+      Inode file,
+      long sequence,
+      long nanos,
+      long offset,
+      int length,
+      ByteBuffer oldBytes,
+      long oldSize) {
+    long getFirstSectorEnd() {
+      return (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
+    }
+
+    /** Returns the number of sector boundaries strictly inside the written range. */
+    long countBoundaries() {
+      return length == 0 ? 0 : (offset + length - 1) / SECTOR_BYTES - offset / SECTOR_BYTES;
+    }
+  }
+
+  private final FileContents contents;
+  private final Map<Long, UndoRecord> recordsBySequence = new LinkedHashMap<>();
+  private final Map<Inode, Deque<UndoRecord>> recordsByFile = new HashMap<>();
+  private long lastSequence;
+  private long undoBytes;
+
+  WriteCache(FileContents contents) {
+    this.contents = contents;
+  }
+
+  void writeBytes(Inode file, long offset, ByteBuffer source) throws IOException {
+    addRecord(file, offset, source.remaining(), source.remaining());
+    contents.writeBytes(file, offset, source);
+  }
+
+  /**
+   * A truncation is durable at once, with the file's earlier writes. The exception is a small file
+   * that is emptied to be rewritten: as on ext4, it returns with its old content and not empty.
+   */
+  void setSize(Inode file, long size) throws IOException {
+    if (size > file.size) {
+      addRecord(file, file.size, 0, 0);
+    } else if (size == 0 && file.size <= MAX_UNDONE_TRUNCATION_BYTES) {
+      addRecord(file, 0, 0, (int) file.size);
+    } else if (size < file.size) {
+      markDurable(file, lastSequence);
+    }
+    contents.setSize(file, size);
+  }
+
+  /** Returns the sequence number of the last change to any file. */
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  boolean hasUnsyncedChanges(Inode file) {
+    return recordsByFile.containsKey(file);
+  }
+
+  /** Makes the changes of {@code file} up to {@code sequence} durable. */
+  void markDurable(Inode file, long sequence) {
+    Deque<UndoRecord> records = recordsByFile.get(file);
+    while (records != null && !records.isEmpty() && records.element().sequence() <= sequence) {
+      UndoRecord record = records.remove();
+      recordsBySequence.remove(record.sequence());
+      undoBytes -= record.oldBytes().capacity() + RECORD_OVERHEAD_BYTES;
+      if (records.isEmpty()) {
+        recordsByFile.remove(file);
+      }
+    }
+  }
+
+  /**
+   * Makes the changes before {@code endNanos} durable, and enough others to meet the size limit.
+   */
+  void writeBack(long endNanos) {
+    while (!recordsBySequence.isEmpty()) {
+      UndoRecord oldest = recordsBySequence.values().iterator().next();
+      if (oldest.nanos() - endNanos >= 0 && undoBytes <= MAX_UNDO_BYTES) {
+        return;
+      }
+      markDurable(oldest.file(), oldest.sequence());
+    }
+  }
+
+  void markAllDurable() {
+    recordsBySequence.clear();
+    recordsByFile.clear();
+    undoBytes = 0;
+  }
+
+  /**
+   * Undoes every change that is not durable. With {@code tearing}, each file instead keeps its
+   * changes up to a random sector boundary inside one of its writes.
+   */
+  DiscardedWrites discardChanges(@Nullable RandomGenerator tearing) throws IOException {
+    long discardedBytes = 0;
+    int tornCount = 0;
+    for (Inode file :
+        recordsBySequence.values().stream().map(UndoRecord::file).distinct().toList()) {
+      Deque<UndoRecord> records = Objects.requireNonNull(recordsByFile.get(file));
+      List<UndoRecord> tearable =
+          records.stream().filter(record -> record.countBoundaries() > 0).toList();
+      long tornSequence =
+          tearing == null || tearable.isEmpty()
+              ? 0
+              : tearable.get(tearing.nextInt(tearable.size())).sequence();
+      while (!records.isEmpty() && records.getLast().sequence() >= tornSequence) {
+        UndoRecord record = records.removeLast();
+        long keptEndOffset = record.offset();
+        if (tearing != null && record.sequence() == tornSequence) {
+          keptEndOffset =
+              record.getFirstSectorEnd()
+                  + SECTOR_BYTES * tearing.nextLong(record.countBoundaries());
+          tornCount++;
+        }
+        discardedBytes += undoChange(record, (int) (keptEndOffset - record.offset()));
+      }
+    }
+    markAllDurable();
+    return new DiscardedWrites(discardedBytes, tornCount);
+  }
+
+  /** Returns the number of written bytes that were removed. */
+  private int undoChange(UndoRecord record, int keptBytes) throws IOException {
+    ByteBuffer oldBytes = record.oldBytes();
+    oldBytes.position(Math.min(keptBytes, oldBytes.capacity()));
+    contents.writeBytes(record.file(), record.offset() + keptBytes, oldBytes);
+    contents.setSize(
+        record.file(),
+        keptBytes == 0
+            ? record.oldSize()
+            : Math.max(record.oldSize(), record.offset() + keptBytes));
+    return record.length() - keptBytes;
+  }
+
+  private void addRecord(Inode file, long offset, int length, int replacedBytes)
+      throws IOException {
+    file.modifiedMillis = System.currentTimeMillis();
+    if (file.isDeleted()) {
+      return;
+    }
+    ByteBuffer oldBytes =
+        ByteBuffer.allocate((int) Math.max(0, Math.min(replacedBytes, file.size - offset)));
+    contents.readBytes(file, offset, oldBytes);
+    UndoRecord record =
+        new UndoRecord(
+            file, ++lastSequence, System.nanoTime(), offset, length, oldBytes, file.size);
+    recordsBySequence.put(record.sequence(), record);
+    recordsByFile.computeIfAbsent(file, key -> new ArrayDeque<>()).add(record);
+    undoBytes += oldBytes.capacity() + RECORD_OVERHEAD_BYTES;
+  }
+}

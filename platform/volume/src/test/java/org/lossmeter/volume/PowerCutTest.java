@@ -1,0 +1,134 @@
+package org.lossmeter.volume;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.storage.DiscardedWrites;
+
+class PowerCutTest extends VolumeFixture {
+  @Test
+  void keepsExactlyTheSyncedBytes() throws IOException {
+    runScript(
+        """
+        printf synced >appended; printf original >overwritten; printf old >rewritten
+        printf short >extended; sync appended overwritten rewritten extended
+        printf ' unsynced' >>appended
+        printf NEW 1<>overwritten
+        printf new >rewritten
+        truncate -s 8192 extended
+        printf never >created
+        printf direct | dd of=synchronous oflag=dsync status=none
+        """);
+
+    assertThat(cutPower()).isEqualTo(new DiscardedWrites(9 + 3 + 3 + 5, 0));
+
+    assertThat(runScript("paste -d, appended overwritten rewritten extended created synchronous"))
+        .isEqualTo("synced,original,old,short,,direct");
+  }
+
+  @Test
+  void discardsADirectWriteThatNoSyncFollows() throws IOException {
+    runScript("head -c 4096 /dev/zero | tr '\\0' f >log; sync log");
+    runScript("dd if=/dev/zero of=log bs=4096 count=1 oflag=direct conv=notrunc");
+
+    cutPower();
+
+    assertThat(runScript("cat log")).isEqualTo("f".repeat(4096));
+  }
+
+  @Test
+  void syncCoversOnlyTheWritesBeforeIt() throws Exception {
+    faults.setStalled(true);
+    Process sync = startHeldSync("printf before >log; exec sync log");
+    runScript("printf ' after' >>log");
+    faults.setStalled(false);
+    assertThat(sync.waitFor()).isZero();
+
+    cutPower();
+
+    assertThat(runScript("cat log")).isEqualTo("before");
+  }
+
+  @Test
+  void runningSyncNeverCompletesAfterTheFlag() throws Exception {
+    runScript("printf synced >log; sync log");
+    faults.setSyncDelay(Duration.ofHours(1));
+    Process sync = startHeldSync("printf ' unsynced' >>log; exec sync log");
+
+    supply.setPower(List.of(1), false);
+    faults.setSyncDelay(Duration.ZERO);
+
+    assertThat(sync.waitFor(300, TimeUnit.MILLISECONDS)).isFalse();
+    cutPower();
+    assertThat(sync.waitFor()).isEqualTo(137);
+    supply.setPower(List.of(1), true);
+    assertThat(runScript("cat log")).isEqualTo("synced");
+  }
+
+  @Test
+  void writeWaitsWithoutAnErrorUntilThePowerReturns() throws Exception {
+    supply.setPower(List.of(2), false);
+    runScript("printf first >log; sync log");
+    supply.setPower(List.of(1), false);
+
+    Process writer = startScript("printf ' second' >>log; exec sync log");
+
+    assertThat(writer.waitFor(300, TimeUnit.MILLISECONDS)).isFalse();
+    assertThat(backingDirectory.resolve("log")).hasContent("first");
+    supply.setPower(List.of(1), true);
+    assertThat(writer.waitFor()).isZero();
+  }
+
+  @Test
+  void tornWriteKeepsWholeSectors() throws IOException {
+    runScript("head -c 8192 /dev/zero | tr '\\0' o >page; sync page");
+    runScript(
+        "head -c 8192 /dev/zero | tr '\\0' n | dd of=page bs=8192 iflag=fullblock conv=notrunc");
+
+    DiscardedWrites discarded = volume.discardUnsyncedWrites(OptionalLong.of(1));
+
+    int keptBytes = 8192 - (int) discarded.byteCount();
+    assertThat(discarded.tornCount()).isEqualTo(1);
+    assertThat(keptBytes).isBetween(512, 8192 - 512);
+    assertThat(keptBytes % 512).isZero();
+    assertThat(runScript("cat page"))
+        .isEqualTo("n".repeat(keptBytes) + "o".repeat(8192 - keptBytes));
+  }
+
+  @Test
+  void fileThatReplacesAnotherIsNeverEmpty() throws IOException {
+    runScript("printf old >settings; sync settings; printf new >partial; mv partial settings");
+
+    cutPower();
+
+    assertThat(runScript("cat settings; ls")).isEqualTo("newsettings");
+  }
+
+  @Test
+  void syncOfTheVolumeKeepsEveryFile() throws IOException {
+    Files.writeString(volume.getLocalPath().resolve("installed"), "content");
+
+    volume.syncFiles();
+    cutPower();
+
+    assertThat(volume.getLocalPath().resolve("installed")).hasContent("content");
+  }
+
+  @Test
+  void oldestWritesBeyondTheLimitAreWrittenBack() throws IOException {
+    int mebibytes = (WriteCache.MAX_UNDO_BYTES >> 20) + 8;
+    runScript("truncate -s " + mebibytes + "M table; sync table");
+    runScript("yes | dd of=table bs=1M count=" + mebibytes + " iflag=fullblock conv=notrunc");
+
+    assertThat(cutPower().byteCount())
+        .isBetween(WriteCache.MAX_UNDO_BYTES - (2L << 20), WriteCache.MAX_UNDO_BYTES + (1L << 20));
+
+    assertThat(runScript("head -c 1 table; tail -c 4096 table | tr -d '\\0'")).isEqualTo("y");
+  }
+}
