@@ -1,3 +1,5 @@
+- {action: disk-delay, target: replicas, delay: "${slow_sync}"}
+- {action: wait, duration: 500ms} # if ${slow_sync}
 - one_of:
     - {weight: 2, steps: [*slow-disks, *lag]}
     - {name: all-disks-slow, requires: [builtin-database, fsync-before-ack], steps: *all-disks-slow}

@@ -172,11 +172,6 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public boolean needsStallBeforePowerCut() {
-    return true;
-  }
-
-  @Override
   public NodeLauncher createNodeLauncher() {
     return new ServerLauncher(this, new MysqlServerSetup(flavor));
   }

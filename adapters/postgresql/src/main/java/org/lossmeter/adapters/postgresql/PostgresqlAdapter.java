@@ -215,7 +215,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public boolean needsStallBeforePowerCut() {
+  public boolean syncsRightAfterConfirming() {
     return true;
   }
 

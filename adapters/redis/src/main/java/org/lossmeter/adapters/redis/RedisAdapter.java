@@ -155,11 +155,6 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
-  public boolean needsStallBeforePowerCut() {
-    return true;
-  }
-
-  @Override
   public NodeLauncher createNodeLauncher() {
     return new ServerLauncher(this, new RedisSetup());
   }

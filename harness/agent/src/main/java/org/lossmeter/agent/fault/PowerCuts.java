@@ -1,5 +1,7 @@
 package org.lossmeter.agent.fault;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,6 +35,12 @@ import org.lossmeter.storage.StorageControl;
  * have no proxy. Thread-safe.
  */
 public final class PowerCuts {
+  /**
+   * An fsync that completes between the drop of the packets and the flag can hide a loss, so the
+   * flag waits no longer for a slow packet filter. The wait spins, because a wake-up can be late.
+   */
+  private static final long MAX_DROP_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   private final NetworkBackend network;
   private final PowerSupply supply;
   private final Map<String, Integer> numbersByNode;
@@ -82,7 +90,11 @@ public final class PowerCuts {
     Libc.loadLibrary();
 
     long dropNanos = System.nanoTime();
-    boolean droppedPackets = network.dropPackets(nodes);
+    Optional<CompletableFuture<Void>> drop = network.dropPackets(nodes);
+    boolean dropConfirmed = drop.isEmpty();
+    while (!dropConfirmed && System.nanoTime() - dropNanos < MAX_DROP_LEAD_NANOS) {
+      dropConfirmed = drop.get().isDone();
+    }
     supply.setPower(numbers, false);
     long flagNanos = System.nanoTime();
     for (int processId : processIds) {
@@ -94,8 +106,11 @@ public final class PowerCuts {
     targets.forEach(target -> activeCuts.put(target, cut));
     cut.details.put("cut_at", flagTime.truncatedTo(ChronoUnit.MICROS).toString());
     cut.details.put("stop_lag_micros", formatMicros(stopNanos - flagNanos));
-    if (droppedPackets) {
+    if (drop.isPresent()) {
+      drop.get().join();
+      long lagNanos = dropConfirmed ? 0 : System.nanoTime() - flagNanos;
       cut.details.put("packet_drop_lead_micros", formatMicros(flagNanos - dropNanos));
+      cut.details.put("packet_drop_lag_micros", formatMicros(lagNanos));
     }
   }
 

@@ -1,5 +1,7 @@
 package org.lossmeter.agent.network;
 
+import org.lossmeter.process.BlockingTasks;
+import java.util.concurrent.CompletableFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -113,6 +115,10 @@ public final class NamespaceBackend implements NetworkBackend {
       network = created;
       created.connectNodes(reservations.keySet());
       linkControl = PacketFilter.installFilter(created, hostsByProcess);
+      // The first change loads classes, for which a power cut has no time.
+      List<String> processes = List.copyOf(hostsByProcess.keySet());
+      dropPackets(processes).ifPresent(CompletableFuture::join);
+      resumeTraffic(processes);
       gateway.startRelays(created, reservations.keySet(), loop);
     }
   }
@@ -127,8 +133,10 @@ public final class NamespaceBackend implements NetworkBackend {
   public void setPowerCheck(Predicate<String> hasPower) {}
 
   @Override
-  public boolean dropPackets(List<String> senders) {
-    return linkControl instanceof PacketFilter filter && filter.setSendersDropped(senders, true);
+  public Optional<CompletableFuture<Void>> dropPackets(List<String> senders) {
+    return linkControl instanceof PacketFilter filter && !senders.isEmpty()
+        ? Optional.of(CompletableFuture.runAsync(() -> filter.setSendersDropped(senders, true), BlockingTasks.EXECUTOR))
+        : Optional.empty();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.lossmeter.agent.network;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,10 +35,10 @@ public interface NetworkBackend {
   void setPowerCheck(Predicate<String> hasPower);
 
   /**
-   * Makes the kernel drop every packet from {@code senders}, in one step. Returns false if it
-   * carries none of their links.
+   * Makes the kernel drop every packet from {@code senders}, in one step. Returns the
+   * confirmation, or empty if the kernel carries none of their links.
    */
-  boolean dropPackets(List<String> senders);
+  Optional<CompletableFuture<Void>> dropPackets(List<String> senders);
 
   /** Ends {@link #dropPackets}, and releases what the proxies held while the power was off. */
   void resumeTraffic(List<String> senders);

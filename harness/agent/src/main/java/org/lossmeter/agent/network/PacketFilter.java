@@ -134,11 +134,8 @@ final class PacketFilter implements LinkControl {
     return CompletableFuture.allOf();
   }
 
-  /**
-   * Starts or ends dropping every packet from {@code senders}, also those to the gateway. Returns
-   * whether any of them runs in a namespace.
-   */
-  synchronized boolean setSendersDropped(List<String> senders, boolean dropped) {
+  /** Starts or ends dropping every packet from {@code senders}, also those to the gateway. */
+  synchronized void setSendersDropped(List<String> senders, boolean dropped) {
     List<String> hosts =
         senders.stream().map(hostsByProcess::get).filter(Objects::nonNull).distinct().toList();
     if (!hosts.isEmpty()) {
@@ -146,7 +143,6 @@ final class PacketFilter implements LinkControl {
           "%s element ip faults unpowered { %s }\n"
               .formatted(dropped ? "add" : "delete", String.join(", ", hosts)));
     }
-    return !hosts.isEmpty();
   }
 
   @Override

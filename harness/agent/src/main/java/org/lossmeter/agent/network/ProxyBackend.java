@@ -1,5 +1,7 @@
 package org.lossmeter.agent.network;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -74,8 +76,8 @@ public final class ProxyBackend implements NetworkBackend {
   }
 
   @Override
-  public boolean dropPackets(List<String> senders) {
-    return false;
+  public Optional<CompletableFuture<Void>> dropPackets(List<String> senders) {
+    return Optional.empty();
   }
 
   @Override

@@ -71,8 +71,7 @@ class PacketFilterTest {
           "LC_ALL=C timeout $0 bash -c ': </dev/tcp/%s/%s' || true"
               .formatted(SENDER.host(), SENDER.port());
 
-      assertThat(filter.setSendersDropped(List.of("worker"), true)).isFalse();
-      assertThat(filter.setSendersDropped(List.of("sender"), true)).isTrue();
+      filter.setSendersDropped(List.of("worker", "sender"), true);
       for (Namespace dialer : dialers) {
         assertThat(dialer.runCommand("sh", "-c", script, "0.5")).isEmpty();
       }

@@ -70,6 +70,9 @@ final class PresetVariables {
     if (replication.mode() != ReplicationMode.ASYNC) {
       values.put("acks_await_replica", "");
     }
+    if (database.resolveType().syncsRightAfterConfirming()) {
+      values.put("slow_sync", "50ms");
+    }
     timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));
   }
 

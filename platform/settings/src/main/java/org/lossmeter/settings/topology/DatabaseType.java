@@ -56,9 +56,10 @@ public interface DatabaseType {
   }
 
   /**
-   * Returns true if a power cut can discard a running fsync only after a disk stall has blocked it.
+   * Returns true if a replica that confirms on receipt starts its fsync at once. Presets then slow
+   * the replicas' disks before a power cut, which would rarely meet so short an interval.
    */
-  default boolean needsStallBeforePowerCut() {
+  default boolean syncsRightAfterConfirming() {
     return false;
   }
 
