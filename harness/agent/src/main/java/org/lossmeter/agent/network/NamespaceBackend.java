@@ -1,7 +1,5 @@
 package org.lossmeter.agent.network;
 
-import org.lossmeter.process.BlockingTasks;
-import java.util.concurrent.CompletableFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.commons.io.function.Uncheck;
@@ -23,6 +22,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.ReservedPorts;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Commands;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -135,7 +135,9 @@ public final class NamespaceBackend implements NetworkBackend {
   @Override
   public Optional<CompletableFuture<Void>> dropPackets(List<String> senders) {
     return linkControl instanceof PacketFilter filter && !senders.isEmpty()
-        ? Optional.of(CompletableFuture.runAsync(() -> filter.setSendersDropped(senders, true), BlockingTasks.EXECUTOR))
+        ? Optional.of(
+            CompletableFuture.runAsync(
+                () -> filter.setSendersDropped(senders, true), BlockingTasks.EXECUTOR))
         : Optional.empty();
   }
 

@@ -1,9 +1,9 @@
 package org.lossmeter.agent.network;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
@@ -35,8 +35,8 @@ public interface NetworkBackend {
   void setPowerCheck(Predicate<String> hasPower);
 
   /**
-   * Makes the kernel drop every packet from {@code senders}, in one step. Returns the
-   * confirmation, or empty if the kernel carries none of their links.
+   * Makes the kernel drop every packet from {@code senders}, in one step. Returns the confirmation,
+   * or empty if the kernel carries none of their links.
    */
   Optional<CompletableFuture<Void>> dropPackets(List<String> senders);
 

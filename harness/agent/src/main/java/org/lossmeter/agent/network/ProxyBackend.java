@@ -1,12 +1,12 @@
 package org.lossmeter.agent.network;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.lossmeter.agent.AgentOptions;
