@@ -22,6 +22,11 @@
       <version>1.2</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-numbers-rootfinder</artifactId>
+      <version>1.2</version>
+    </dependency>
+    <dependency>
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-common</artifactId>
       <type>test-jar</type>

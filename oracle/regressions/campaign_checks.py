@@ -152,7 +152,7 @@ def check_pooled_seed(fixture):
     variants = [losing, losing, {"steps": {"name": "fault", "action": "switchover"}}, losing]
     runs = []
     for _ in range(3):
-        runs.append(run_campaign(fixture, [{"one_of": variants}], ASYNC))
+        runs.append(run_campaign(fixture, [{"one_of": variants}], {"replication.fallback_timeout": "100ms"}))
         require_scenario(runs[-1].exit_code == ZERO_LOSS, "the seed did not draw a clean switchover")
     report = fixture.pool_campaigns(runs, "--bound 70%")
     assert report["profiles"][0]["answer"] != "yes", f"yes, at most {report['rows'][0]['loss_probability_bound']}"

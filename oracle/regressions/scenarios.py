@@ -37,7 +37,7 @@ def run_steps(fixture, steps, settings=None, while_running=None):
 def run_campaign(fixture, steps, settings, while_running=None, max_reruns=1):
     fault = {"type": "steps", "at": "3s", "steps": steps}
     campaign = {"seed": 1, "max_reruns": max_reruns, "faults": [fault], "settings": LIGHT_SETTINGS | settings}
-    return fixture.run_lossmeter("campaign", campaign, while_running)
+    return fixture.run_lossmeter("campaign", campaign | {"accept_unproven": "all"}, while_running)
 
 
 def list_redis_failover_steps(fixture, servers):

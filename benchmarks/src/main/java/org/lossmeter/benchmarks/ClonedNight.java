@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +23,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.TrialAnalyzer;
@@ -77,7 +77,7 @@ final class ClonedNight {
     CampaignIdentity identity = CampaignIdentity.generate(planDigest, seed);
     identity.writeTo(Files.createDirectories(directory));
     CampaignBuilder builder =
-        new CampaignBuilder(identity.campaignId(), Instant.parse(identity.startedAt()));
+        new CampaignBuilder(new CampaignInfo(identity.campaignId(), identity.startedAt()));
     List<CampaignTrial> trials = CampaignPlan.of(settings.withSeed(seed)).trials();
     trials.forEach(
         trial ->

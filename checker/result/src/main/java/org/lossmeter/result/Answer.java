@@ -11,6 +11,6 @@ public enum Answer implements SnakeCaseLabeled {
   /** The loss probability bound that a yes requires unless the user chooses another. */
   public static final double DEFAULT_TARGET = 0.01;
 
-  /** The lowest supported target, which takes 300,000 failovers without loss. */
+  /** The lowest supported target, which takes at least 320,000 failovers without loss. */
   public static final double MIN_TARGET = 1e-5;
 }

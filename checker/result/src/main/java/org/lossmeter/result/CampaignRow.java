@@ -14,14 +14,17 @@ import org.lossmeter.recording.LossBounds;
  *     null if there is no other
  * @param unplannedDatabaseFault true for the separate row of losses that had an unplanned fault
  * @param lossProbabilityBound the one-sided 95% upper bound on the probability that one injection
- *     of the fault loses writes, with each unresolved or uncovered round taken as a loss; null
- *     without a conclusive round, and for an unplanned row, which holds only losses and so is no
- *     sample
+ *     of the fault loses writes, with each unresolved or uncovered round taken as a loss. It holds
+ *     at every look, and for rounds within the profile's correlation; null without a conclusive
+ *     round, and for an unplanned row, which holds only losses and so is no sample
  * @param failoverLossProbabilityBound the same without the recoveries
- * @param trialLossProbabilityBound the same for a whole trial, whose rounds are not independent
+ * @param trialLossProbabilityBound the same for a whole trial, at any correlation of its rounds
  * @param repeatedSeeds conclusive attempts that have the seed of an earlier one
  * @param sharedUncoveredRounds uncovered rounds of other variants that may have run on this row's
  *     servers. The bounds take them as losses, and {@code totals} omits them
+ * @param controlProof whether any profile lost writes under this fault on this type of database
+ * @param controlPlanned whether a control runs this fault on this type of database
+ * @param unprovenAccepted whether {@code accept_unproven} waives a proof that the fault lacks
  */
 @RecordBuilder
 public record CampaignRow(
@@ -40,10 +43,18 @@ public record CampaignRow(
     @Nullable Double trialLossProbabilityBound,
     int roundsPerTrial,
     int repeatedSeeds,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sharedUncoveredRounds)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sharedUncoveredRounds,
+    ControlProof controlProof,
+    boolean controlPlanned,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unprovenAccepted)
     implements CampaignRowBuilder.With {
   public String formatFault() {
     return faultLabel == null ? fault : faultLabel;
+  }
+
+  /** Returns whether the fault needs a proof for a yes, and has none. */
+  public boolean lacksRequiredProof() {
+    return controlProof != ControlProof.PROVEN && !unprovenAccepted;
   }
 
   /** Returns the inconclusive rounds that the bounds take as losses. */

@@ -3,7 +3,7 @@ package org.lossmeter.result;
 /**
  * One fact about a profile that stands against zero loss.
  *
- * @param count the rounds, attempts or trials concerned
+ * @param count the rounds, attempts, trials, overrides or other profiles concerned
  */
 public record ProfileFinding(Kind kind, int count) {
   /** What is wrong. */
@@ -14,6 +14,10 @@ public record ProfileFinding(Kind kind, int count) {
     CALIBRATION_FAILED,
     NO_CONCLUSIVE_ATTEMPT,
     CONTROL_WITHOUT_LOSS,
-    NOTHING_PLANTED
+    NOTHING_PLANTED,
+    ASYNC_REPLICATION,
+    COMMIT_OVERRIDE,
+    /** A loss or an unresolved round elsewhere may have hit this profile's system. */
+    MATCHING_FINDING
   }
 }

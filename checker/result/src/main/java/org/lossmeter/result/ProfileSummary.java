@@ -1,49 +1,38 @@
 package org.lossmeter.result;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The trials of one profile that share a build, the servers' reported versions and settings, and
- * all settings other than the fault and the seed.
+ * The trials of one profile that share a build, the servers' reported versions and settings, the
+ * clients' commit contract, and all settings other than the fault and the seed.
  *
  * @param variant a number from 1 if several summaries have this {@code name}, else null
- * @param planIndex equal for the variants that differ only in what their attempts observed
  * @param servers null if no attempt observed them
+ * @param correlation the correlation between the rounds of one trial that the rows' bounds allow
+ * @param blockingProfiles the other profiles and variants with a loss or an unresolved round on a
+ *     system that may be this one
+ * @param blockingLosses the same for campaigns outside the pool
  */
+@RecordBuilder
 public record ProfileSummary(
     String name,
     @Nullable Integer variant,
-    int planIndex,
     Expectation expectation,
     String buildVersion,
     @Nullable ServerSummary servers,
+    double correlation,
     List<TrialSummary> trials,
     CampaignTotals totals,
     List<CampaignRow> rows,
-    List<ProfileFinding> findings) {
+    List<ProfileFinding> findings,
+    List<Reference> blockingProfiles,
+    List<KnownLoss> blockingLosses)
+    implements ProfileSummaryBuilder.With {
 
-  /** Takes the profile's name, variant, expectation and build from its {@code rows}. */
-  public static ProfileSummary of(
-      List<CampaignRow> rows,
-      int planIndex,
-      @Nullable ServerSummary servers,
-      List<TrialSummary> trials,
-      CampaignTotals totals,
-      List<ProfileFinding> findings) {
-    CampaignRow row = rows.get(0);
-    return new ProfileSummary(
-        row.profile(),
-        row.variant(),
-        planIndex,
-        row.expectation(),
-        row.buildVersion(),
-        servers,
-        trials,
-        totals,
-        rows,
-        findings);
-  }
+  /** Identifies a profile of the same pool. */
+  public record Reference(String name, @Nullable Integer variant) {}
 
   public boolean isUnderTest() {
     return expectation == Expectation.ZERO_LOSS;
@@ -51,6 +40,10 @@ public record ProfileSummary(
 
   public boolean hasLegacyFormat() {
     return listAttempts().stream().anyMatch(attempt -> attempt.evidence().legacyFormat());
+  }
+
+  public boolean hasFinding(ProfileFinding.Kind kind) {
+    return findings.stream().anyMatch(finding -> finding.kind() == kind);
   }
 
   public List<AttemptSummary> listAttempts() {

@@ -28,7 +28,10 @@ public record RowKey(
         profile, variant, fault, expectation, settingsDigest, buildVersion, newUnplanned);
   }
 
-  /** Adds the descriptive properties of {@code trials} to the row's totals and bounds. */
+  /**
+   * Adds the descriptive properties of {@code trials} to the row's totals and bounds. The row has
+   * no proof yet.
+   */
   public CampaignRow createRow(
       List<TrialSummary> trials,
       CampaignTotals totals,
@@ -52,6 +55,9 @@ public record RowKey(
         trialBound,
         TrialSummary.countRoundsPerTrial(trials),
         TrialSummary.countRepeatedSeeds(trials),
-        sharedUncoveredRounds);
+        sharedUncoveredRounds,
+        ControlProof.NO_CONTROL,
+        /* controlPlanned= */ false,
+        /* unprovenAccepted= */ false);
   }
 }

@@ -1,13 +1,22 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.CommitContract;
+import org.lossmeter.recording.observation.CommitOverride;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.ServerObservation;
 
 /**
@@ -18,17 +27,31 @@ import org.lossmeter.recording.observation.ServerObservation;
  * @param settings each setting's distinct values, sorted
  * @param distributions how many nodes have each value of a version or setting that differs between
  *     them; null if none differs
+ * @param commitContracts the distinct contracts of the nodes' clients; empty if not observed
+ * @param missingInputs what the user's files leave open about any node
+ * @param commitOverrides those of any node
  */
+@RecordBuilder
 public record ServerSummary(
     List<String> versions,
     Map<String, List<String>> settings,
-    @Nullable Map<String, String> distributions) {
+    @Nullable Map<String, String> distributions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<CommitContract> commitContracts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<MissingInput> missingInputs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<CommitOverride> commitOverrides)
+    implements ServerSummaryBuilder.With {
+  /** The key of {@code versions} in {@code distributions}. */
+  public static final String VERSION_KEY = "version";
+
   /** The value that an adapter reports for a setting that it cannot read. */
-  private static final String UNKNOWN_VALUE = "unknown";
+  public static final String UNKNOWN_VALUE = "unknown";
 
   /** Describes a cluster of identical nodes. */
   public ServerSummary(List<String> versions, Map<String, List<String>> settings) {
-    this(versions, settings, null);
+    this(versions, settings, null, List.of(), List.of(), List.of());
   }
 
   public List<String> listUnknownSettings() {
@@ -36,21 +59,6 @@ public record ServerSummary(
         .filter(setting -> setting.getValue().contains(UNKNOWN_VALUE))
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  /** Returns whether no value that both summaries know shows a difference. */
-  public boolean mayMatch(ServerSummary other) {
-    return mayMatch(versions, other.versions)
-        && settings.entrySet().stream()
-            .allMatch(
-                setting -> mayMatch(setting.getValue(), other.settings.get(setting.getKey())));
-  }
-
-  private static boolean mayMatch(List<String> values, @Nullable List<String> otherValues) {
-    return otherValues == null
-        || values.equals(otherValues)
-        || values.contains(UNKNOWN_VALUE)
-        || otherValues.contains(UNKNOWN_VALUE);
   }
 
   public static ServerSummary of(List<ServerObservation> servers) {
@@ -69,7 +77,7 @@ public record ServerSummary(
     Map<String, List<String>> settings = new TreeMap<>();
     valuesByName.forEach(
         (name, valueByNode) -> settings.put(name, listDistinctValues(valueByNode)));
-    valuesByName.put("version", versionByNode);
+    valuesByName.put(VERSION_KEY, versionByNode);
     Map<String, String> distributions = new TreeMap<>();
     valuesByName.forEach(
         (name, valueByNode) -> {
@@ -80,7 +88,20 @@ public record ServerSummary(
     return new ServerSummary(
         listDistinctValues(versionByNode),
         settings,
-        distributions.isEmpty() ? null : distributions);
+        distributions.isEmpty() ? null : distributions,
+        mergeNodes(servers, server -> Stream.ofNullable(server.commitContract())),
+        mergeNodes(servers, server -> server.missingInputs().stream()),
+        mergeNodes(servers, server -> server.commitOverrides().stream()));
+  }
+
+  /** The order of the result does not depend on which node has a value. */
+  private static <T> List<T> mergeNodes(
+      List<ServerObservation> servers, Function<ServerObservation, Stream<T>> accessor) {
+    return servers.stream()
+        .flatMap(accessor)
+        .distinct()
+        .sorted(Comparator.comparing(Object::toString))
+        .toList();
   }
 
   private static List<String> listDistinctValues(Map<String, String> valueByNode) {

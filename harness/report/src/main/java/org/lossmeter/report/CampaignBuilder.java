@@ -1,7 +1,6 @@
 package org.lossmeter.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,9 +20,9 @@ public final class CampaignBuilder {
   private final Map<TrialSettings, String> digestsBySettings = new HashMap<>();
   private final Map<String, TrialSummary> trialsById = new LinkedHashMap<>();
 
-  /** Both arguments must stay the same when the campaign is resumed. */
-  public CampaignBuilder(String campaignId, Instant startedAt) {
-    campaign = new CampaignInfo(campaignId, startedAt.toString());
+  /** The ID and the start of {@code campaign} must stay the same when it is resumed. */
+  public CampaignBuilder(CampaignInfo campaign) {
+    this.campaign = campaign;
   }
 
   /** Plans a trial. Rows appear in the order of their first trial. */

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.lossmeter.report.campaign.CampaignChanges;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.Pooling;
@@ -62,27 +61,13 @@ public final class CampaignPool {
             .map(trial -> allTrialsPending ? trial.withPending(true) : trial)
             .sorted(Comparator.comparingInt(trial -> ids.indexOf(trial.campaignId())))
             .toList();
-    int count = ordered.size();
-    List<String> changes =
-        count < 2
-            ? List.of()
-            : CampaignChanges.describeChanges(
-                selectCampaign(ordered.get(count - 2), merged),
-                selectCampaign(ordered.get(count - 1), merged));
     return new CampaignReport(
-        CampaignResult.of(ordered, settingsByDigest, merged, targetBound), baseDirectory, changes);
+        CampaignResult.of(ordered, settingsByDigest, merged, targetBound), baseDirectory);
   }
 
   private AttemptSummary rebaseAttempt(Path campaignDirectory, AttemptSummary attempt) {
     return attempt.withDirectory(
         AttemptReader.relativizePath(
             baseDirectory, campaignDirectory.resolve(attempt.directory())));
-  }
-
-  private CampaignResult selectCampaign(CampaignInfo campaign, List<TrialSummary> merged) {
-    return CampaignResult.of(
-        List.of(campaign),
-        settingsByDigest,
-        merged.stream().filter(trial -> trial.campaignId().equals(campaign.campaignId())).toList());
   }
 }

@@ -1,36 +1,43 @@
 package org.lossmeter.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.lossmeter.report.campaign.FaultLabels;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import org.lossmeter.report.campaign.CampaignChanges;
 import org.lossmeter.report.campaign.FindingTexts;
 import org.lossmeter.report.campaign.Headline;
 import org.lossmeter.report.campaign.Warnings;
-import org.lossmeter.report.view.ControlProof;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.CampaignAssessment;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.CampaignTotals;
-import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ControlProof;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
-import org.lossmeter.rules.campaign.CampaignRules;
-import org.lossmeter.rules.campaign.RowRules;
+import org.lossmeter.rules.campaign.CampaignEvaluator;
+import org.lossmeter.rules.campaign.CampaignInput;
+import org.lossmeter.settings.reader.FaultReader;
 
 /**
  * The content of {@code campaign.json}, or the pooled result of several campaigns. Everything else
- * is a pure function of {@code settings}, {@code trials} and {@code targetBound}.
+ * is a pure function of {@code campaigns}, {@code scope}, {@code settings}, {@code trials} and
+ * {@code targetBound}.
  *
  * @param profiles the answer for each profile under test
  * @param findings everything that stands against zero loss; empty if and only if the verdict is
  *     zero loss
  * @param warnings weaknesses of the evidence that do not change the verdict
  * @param targetBound the loss probability bound that each fault must meet for a yes
+ * @param changes what differs between the latest two campaigns
  * @param rowTimings one element for each of {@code rows}
- * @param controlProofs by {@link CampaignRow#formatFault}
+ * @param controlProofs by {@link CampaignRow#formatFault}, the weakest proof of its rows
  * @param settings resolved trial settings without the seed, by digest
  */
 public record CampaignResult(
@@ -42,6 +49,8 @@ public record CampaignResult(
     List<String> warnings,
     double targetBound,
     List<CampaignInfo> campaigns,
+    CampaignScope scope,
+    List<CampaignChange> changes,
     CampaignTotals totals,
     List<CampaignRow> rows,
     List<Timings> rowTimings,
@@ -69,44 +78,104 @@ public record CampaignResult(
     return of(campaigns, settings, trials, Answer.DEFAULT_TARGET);
   }
 
+  /** {@code campaigns} are in the order of their starts. */
   static CampaignResult of(
       List<CampaignInfo> campaigns,
       Map<String, JsonNode> settings,
       List<TrialSummary> trials,
       double targetBound) {
-    List<ProfileView> views = ProfileView.createViews(trials, settings, targetBound);
-    List<ProfileSummary> profiles = views.stream().map(ProfileView::getProfile).toList();
+    return of(campaigns, findScope(campaigns, trials), settings, trials, targetBound);
+  }
+
+  private static CampaignResult of(
+      List<CampaignInfo> campaigns,
+      CampaignScope scope,
+      Map<String, JsonNode> settings,
+      List<TrialSummary> trials,
+      double targetBound) {
+    CampaignInput input = createInput(campaigns, scope, settings, trials, targetBound);
+    CampaignAssessment assessment = CampaignEvaluator.evaluateCampaign(input);
+    List<ProfileView> views = ProfileView.createViews(input, assessment);
     List<ProfileView> tested =
         views.stream().filter(view -> view.getProfile().isUnderTest()).toList();
-    Verdict verdict = CampaignRules.decideVerdict(profiles);
-    CampaignTotals totals = RowRules.sumTrials(trials);
-    List<CampaignRow> rows = profiles.stream().flatMap(profile -> profile.rows().stream()).toList();
+    List<CampaignRow> rows =
+        views.stream().flatMap(view -> view.getProfile().rows().stream()).toList();
+    List<CampaignChange> changes = CampaignChanges.listChanges(input);
     return new CampaignResult(
         FORMAT_VERSION,
-        tested.stream().map(ProfileAnswer::of).toList(),
-        verdict,
-        Headline.format(verdict, tested, totals),
+        tested.stream().map(view -> ProfileAnswer.of(view, changes)).toList(),
+        assessment.verdict(),
+        Headline.format(assessment.verdict(), tested, assessment.totals()),
         FindingTexts.listFindings(views),
         views.stream().flatMap(view -> Warnings.listWarnings(view).stream()).toList(),
         targetBound,
         campaigns,
-        totals,
+        scope,
+        changes,
+        assessment.totals(),
         rows,
         views.stream()
             .flatMap(view -> view.getProfile().rows().stream().map(view::computeTimings))
             .toList(),
-        ControlProof.indexFaults(rows, new FaultLabels(settings)),
+        rows.stream()
+            .collect(
+                Collectors.toMap(
+                    CampaignRow::formatFault,
+                    CampaignRow::controlProof,
+                    BinaryOperator.maxBy(Comparator.<ControlProof>naturalOrder()))),
         settings,
         trials);
   }
 
+  /** A campaign with a pending trial is not sealed. */
+  private static CampaignScope findScope(List<CampaignInfo> campaigns, List<TrialSummary> trials) {
+    return CampaignScope.of(
+        campaigns.stream().map(CampaignInfo::campaignId).toList(),
+        trials.stream()
+            .filter(TrialSummary::pending)
+            .map(TrialSummary::campaignId)
+            .distinct()
+            .toList());
+  }
+
+  private static CampaignInput createInput(
+      List<CampaignInfo> campaigns,
+      CampaignScope scope,
+      Map<String, JsonNode> settings,
+      List<TrialSummary> trials,
+      double targetBound) {
+    return new CampaignInput(
+        trials,
+        settings,
+        trials.stream()
+            .map(TrialSummary::fault)
+            .filter(FaultReader::isPreset)
+            .collect(Collectors.toSet()),
+        campaigns.stream()
+            .map(
+                campaign ->
+                    new CampaignInput.Assumptions(
+                        campaign.campaignId(),
+                        campaign.answerSettings().correlation(),
+                        campaign.answerSettings().acceptUnproven()))
+            .toList(),
+        scope,
+        targetBound);
+  }
+
+  /** Returns the result of the same campaigns with {@code newTrials}. */
+  public CampaignResult withTrials(List<TrialSummary> newTrials) {
+    return of(campaigns, settings, newTrials, targetBound);
+  }
+
   /** Returns the result that this one's attempts give, which equals it unless it was altered. */
   public CampaignResult recompute() {
-    return of(campaigns, settings, trials, targetBound);
+    return withTrials(trials);
   }
 
   /** Returns every profile, including controls and calibrations. */
   public List<ProfileView> describeProfiles() {
-    return ProfileView.createViews(trials, settings, targetBound);
+    CampaignInput input = createInput(campaigns, scope, settings, trials, targetBound);
+    return ProfileView.createViews(input, CampaignEvaluator.evaluateCampaign(input));
   }
 }

@@ -2,10 +2,8 @@ package org.lossmeter.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.report.SyntheticAttempt.CLEAN;
-import static org.lossmeter.report.campaign.RecordedSettings.computeStatedPlanDigest;
 import static org.lossmeter.result.Expectation.ZERO_LOSS;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,8 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.AckPoint;
@@ -27,12 +24,14 @@ class CampaignPoolTest {
 
   private SyntheticCampaign first;
   private SyntheticCampaign second;
+  private SyntheticCampaign third;
   private CampaignPool pool;
 
   @BeforeEach
   void runFirstCampaign() throws IOException {
     first = new SyntheticCampaign(directory, 1).planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
     second = new SyntheticCampaign(directory, 2);
+    third = new SyntheticCampaign(directory, 3);
     pool = new CampaignPool(directory.resolve("pooled"));
   }
 
@@ -46,10 +45,11 @@ class CampaignPoolTest {
         .extracting(row -> row.totals().failovers())
         .containsExactly(2);
     assertThat(report.result().warnings()).isEmpty();
-    assertThat(report.changes()).containsExactly("No change in build, settings or losses.");
+    assertThat(report.result().profiles().get(0).card().changes())
+        .isEqualTo("No change in build, settings or losses.");
     assertThat(ReportFormat.HTML.renderReport(report))
         .contains(
-            "57 more clean failovers, or 57 more nights",
+            "61 more clean failovers, or 61 more nights",
             "href=\"../night%202/trials/attempt-1/report.html\"")
         .doesNotContain("recording_damaged");
   }
@@ -78,10 +78,10 @@ class CampaignPoolTest {
     assertThat(report.result().headline())
         .contains("safe (variant 2)", "fallback_timeout=10s")
         .doesNotContain("variant 1");
-    assertThat(report.changes())
+    assertThat(listChanges(report))
         .containsExactly(
-            "Profile safe, kill-9: 13,500 lost in 1 of 1 failover; previously 0 lost in 1 failover.",
-            "Profile safe: replication.fallback_timeout changed from unset to 10s; different settings are not pooled.");
+            "Under kill-9, 13,500 lost in 1 of 1 failover; previously 0 lost in 1 failover.",
+            "The setting replication.fallback_timeout changed from unset to 10s; different settings are not pooled.");
   }
 
   /** With several rounds, the weakest MySQL node decides the recorded {@code replication.*}. */
@@ -104,7 +104,6 @@ class CampaignPoolTest {
       throws IOException {
     String type = "database.type=mysql";
     String files = "database.configuration=production";
-    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
     second.planTrial("files", ZERO_LOSS, type, files).addAttempts(CLEAN);
     third.setServer("1.0", strictMode);
     third
@@ -136,7 +135,6 @@ class CampaignPoolTest {
       String observation, SyntheticAttempt attempt, String strictMode, Answer expected)
       throws IOException {
     String[] overrides = {"database.type=mysql", "database.configuration=production"};
-    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
     second.planTrial("files", ZERO_LOSS, overrides).addAttempts(CLEAN);
     third.setServer("1.0", strictMode);
     third.resolver =
@@ -154,27 +152,10 @@ class CampaignPoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"sentinel,true", "patroni,true", "builtin,false", "external,false"})
-  void timeoutsThatAToolsFileMayDecideDoNotSeparatePlans(String manager, boolean expectedEqual)
-      throws IOException {
-    String template =
-        """
-        {"database": {"configuration": "production"}, "failover": {"manager": "%s",
-         "detection_timeout": "%ds", "deadline": "%<d0s", "settle_time": "%<d5s"}}
-        """;
-    JsonNode before = Json.getMapper().readTree(template.formatted(manager, 3));
-    JsonNode after = Json.getMapper().readTree(template.formatted(manager, 4));
-
-    assertThat(computeStatedPlanDigest(before).equals(computeStatedPlanDigest(after)))
-        .isEqualTo(expectedEqual);
-  }
-
-  @ParameterizedTest
   @CsvSource({"1,NOT_YET", "2,YES"})
   void onlyStatedServerSettingsSeparatePlans(int value, Answer expected) throws IOException {
     String type = "database.type=mysql";
     String setting = "database.settings.innodb_io_capacity=";
-    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
     second.planTrial("tuned", ZERO_LOSS, type, setting + 1).addAttempts(CLEAN);
     third.resolver =
         settings ->
@@ -197,7 +178,7 @@ class CampaignPoolTest {
     first.planTrial("safe", ZERO_LOSS).addAttempts(SyntheticAttempt.AGENT_LOST_AFTER_LOSS);
 
     assertThat(poolCampaigns(first, second).result().describeProfiles().get(1).describeAnswer())
-        .contains("A finding of variant 1 may have hit these servers", "omit");
+        .contains("profile safe (variant 1) may have hit the same system", "omit");
   }
 
   @Test
@@ -214,7 +195,6 @@ class CampaignPoolTest {
     String type = "database.type=mysql";
     String files = "database.configuration=production";
     String fallback = "replication.fallback_timeout=10s";
-    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
     second
         .planTrial(
             "files", ZERO_LOSS, type, files, fallback, "replication.requested.mode=semi-sync")
@@ -229,7 +209,7 @@ class CampaignPoolTest {
 
   /**
    * The first night states a value and loses. The second states none, and observes {@code
-   * observed}. Only a Redis client decides {@code replication.mode} itself.
+   * observed}.
    */
   @ParameterizedTest
   @CsvSource({
@@ -238,7 +218,7 @@ class CampaignPoolTest {
     "postgresql,configuration,ack_point=receive,mode=sync,on,NOT_YET",
     "redis,configuration,ack_point=receive,ack_point=fsync,on,NOT_YET",
     "mysql,configuration,fallback_timeout=10s,fallback_timeout=20s,off,YES",
-    "redis,configuration,mode=async,mode=semi-sync,on,YES",
+    "mysql,configuration,mode=async,mode=semi-sync,on,NOT_YET",
     "mysql,settings.sql_mode,mode=async,mode=semi-sync,on,YES"
   })
   void lossUnderARestatedValueCountsAgainstAnotherObservedReplication(
@@ -253,14 +233,14 @@ class CampaignPoolTest {
         .containsExactly(Answer.NO, expected);
   }
 
+  /** A Redis client decides {@code replication.mode} itself, which its contract shows. */
   @Test
-  void lossUnderARestatedModeCountsAgainstAnotherObservedMode() throws IOException {
-    List<Answer> answers =
-        poolRestatedLoss("mysql", "configuration", "mode=async", "mode=semi-sync", "on");
+  void lossOfClientsThatDoNotWaitSparesClientsThatDo() throws IOException {
+    second.server = second.server.withCommitContract(new CommitContract(null, null, false, 0));
+    third.server = third.server.withCommitContract(new CommitContract("WAIT 1", null, false, 0));
 
-    KnownIssue.expectFailure(
-        "restated-mode-splits-plan",
-        () -> assertThat(answers).containsExactly(Answer.NO, Answer.NOT_YET));
+    assertThat(poolRestatedLoss("redis", "configuration", "mode=async", "mode=semi-sync", "on"))
+        .containsExactly(Answer.NO, Answer.YES);
   }
 
   private List<Answer> poolRestatedLoss(
@@ -268,7 +248,6 @@ class CampaignPoolTest {
       throws IOException {
     String typeOverride = "database.type=" + type;
     String sourceOverride = "database." + source + "=production";
-    SyntheticCampaign third = new SyntheticCampaign(directory, 3);
     second
         .planTrial("files", ZERO_LOSS, typeOverride, sourceOverride, "replication." + stated)
         .addAttempts(SyntheticAttempt.LOSS);
@@ -288,19 +267,6 @@ class CampaignPoolTest {
   }
 
   @Test
-  void restatedReplicationOfAnExistingClusterDoesNotSeparatePlans() throws IOException {
-    String template =
-        """
-        {"database": {"type": "mysql", "cluster": "production"}, "replication": %s}
-        """;
-    JsonNode restated =
-        Json.getMapper().readTree(template.formatted("{\"ack_point\": \"receive\"}"));
-    JsonNode observed = Json.getMapper().readTree(template.formatted("{\"ack_point\": \"fsync\"}"));
-
-    assertThat(computeStatedPlanDigest(restated)).isEqualTo(computeStatedPlanDigest(observed));
-  }
-
-  @Test
   void separatesBuilds() throws IOException {
     second.buildVersion = "0.0.1+other";
 
@@ -310,7 +276,7 @@ class CampaignPoolTest {
     assertThat(report.result().rows())
         .extracting(row -> row.totals().failovers())
         .containsExactly(1, 1);
-    assertThat(report.changes()).singleElement().asString().contains("to 0.0.1+other");
+    assertThat(listChanges(report)).singleElement().asString().contains("to 0.0.1+other");
   }
 
   @ParameterizedTest
@@ -328,7 +294,7 @@ class CampaignPoolTest {
     assertThat(report.result().rows())
         .extracting(row -> row.totals().failovers())
         .containsExactly(1, 1);
-    assertThat(report.changes()).singleElement().asString().contains(expectedChange);
+    assertThat(listChanges(report)).singleElement().asString().contains(expectedChange);
   }
 
   @Test
@@ -392,5 +358,9 @@ class CampaignPoolTest {
       pool.addCampaign(campaign.directory, campaign.build());
     }
     return pool.buildReport(0.05);
+  }
+
+  private static List<String> listChanges(CampaignReport report) {
+    return report.result().changes().stream().map(CampaignChange::description).toList();
   }
 }

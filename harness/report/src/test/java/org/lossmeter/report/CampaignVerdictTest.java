@@ -19,6 +19,7 @@ import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.ConfidenceBound;
+import org.lossmeter.rules.campaign.RoundSample;
 
 class CampaignVerdictTest {
   private SyntheticCampaign campaign;
@@ -65,7 +66,8 @@ class CampaignVerdictTest {
     CampaignRow row = campaign.addAttempts(SyntheticAttempt.UNCOVERED, CLEAN).build().rows().get(0);
 
     assertThat(row.lossBounds()).isEqualTo(new LossBounds(0, 7));
-    assertThat(row.lossProbabilityBound()).isEqualTo(ConfidenceBound.computeUpperBound(1, 2));
+    assertThat(row.lossProbabilityBound())
+        .isEqualTo(ConfidenceBound.computeUpperBound(new RoundSample(List.of(1), 1), 0.2));
     assertThat(campaign.renderReport(ReportFormat.HTML))
         .contains("0 to 7 lost in 1 failover, 1 unresolved attempt");
   }

@@ -20,13 +20,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.campaign.RecordedSettings;
-import org.lossmeter.report.view.ControlProof;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.ControlProof;
 import org.lossmeter.result.Expectation;
 
 class ProfileAnswerTest {
   /** The bound that one clean trial gives. */
-  private static final double TARGET_BOUND = 0.95;
+  private static final double TARGET_BOUND = 0.96;
 
   private SyntheticCampaign campaign;
 
@@ -74,7 +74,10 @@ class ProfileAnswerTest {
 
   @Test
   void answersCleanProfileBesideLosingOne() throws IOException {
-    campaign.addAttempts(CLEAN).planTrial("unsafe", ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS);
+    campaign
+        .addAttempts(CLEAN)
+        .planTrial("unsafe", ZERO_LOSS, "replication.mode=async")
+        .addAttempts(SyntheticAttempt.LOSS);
 
     assertThat(buildReport().result().profiles())
         .extracting(ProfileAnswer::answer)
@@ -108,8 +111,8 @@ class ProfileAnswerTest {
 
     ProfileAnswer answer = campaign.build().profiles().get(0);
 
-    assertThat(answer.nightsNeeded()).isEqualTo(149);
-    assertThat(answer.explanation()).contains("593 more clean failovers, or 149 more nights");
+    assertThat(answer.nightsNeeded()).isEqualTo(160);
+    assertThat(answer.explanation()).contains("637 more clean failovers, or 160 more nights");
     assertThat(answer.serverVersions()).containsExactly("1.0");
   }
 
@@ -117,7 +120,7 @@ class ProfileAnswerTest {
   void forecastExpectsNoEvidenceFromTrialsThatANightSkipped() throws IOException {
     campaign.addAttempts(CLEAN).planTrial("safe", ZERO_LOSS);
 
-    assertThat(campaign.build().profiles().get(0).nightsNeeded()).isEqualTo(298);
+    assertThat(campaign.build().profiles().get(0).nightsNeeded()).isEqualTo(320);
   }
 
   @Test
@@ -125,7 +128,7 @@ class ProfileAnswerTest {
     campaign.addAttempts(CLEAN).planTrial("safe", ZERO_LOSS, "seed=1001").addAttempts(CLEAN);
 
     assertThat(campaign.build().profiles().get(0).explanation())
-        .contains("298 more clean failovers, or 149 more nights of this campaign with new seeds");
+        .contains("320 more clean failovers, or 160 more nights of this campaign with new seeds");
   }
 
   @Test
@@ -153,7 +156,7 @@ class ProfileAnswerTest {
     List<ProfileAnswer> answers = campaign.build().profiles();
 
     assertThat(answers.get(0).explanation())
-        .contains("at most 95% per round", "298 more clean failovers and 298 recoveries");
+        .contains("at most 96% per round", "320 more clean failovers and 320 recoveries");
     assertThat(answers.get(1).nightsNeeded()).isNull();
   }
 

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.report.view.ControlProof;
+import org.lossmeter.result.ControlProof;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.settings.AnswerSettings;
 
 class RowLabelTest {
   @Test
@@ -43,7 +44,7 @@ class RowLabelTest {
 
   @Test
   void controlProvesOnlyTheFaultThatItRan(@TempDir Path directory) throws IOException {
-    SyntheticCampaign campaign = new SyntheticCampaign(directory, 1);
+    SyntheticCampaign campaign = new SyntheticCampaign(directory, 1, AnswerSettings.DEFAULT);
     String type = "fault.type=one-way-partition";
     campaign
         .planTrial("safe", Expectation.ZERO_LOSS, type, "fault.direction=inbound")
@@ -52,7 +53,7 @@ class RowLabelTest {
         .planTrial("safe", Expectation.ZERO_LOSS, type, "fault.direction=outbound")
         .addAttempts(SyntheticAttempt.CLEAN);
     campaign
-        .planTrial("control", Expectation.LOSS, type, "fault.at=3s")
+        .planTrial("control", Expectation.LOSS, type, "fault.at=3s", "replication.mode=async")
         .addAttempts(SyntheticAttempt.LOSS);
 
     assertThat(campaign.build().controlProofs())

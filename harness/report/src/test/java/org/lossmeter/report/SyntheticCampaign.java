@@ -22,9 +22,11 @@ import org.lossmeter.report.diagnosis.AckHistory;
 import org.lossmeter.report.diagnosis.RoundFacts;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.settings.AnswerSettings;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.reader.FaultReader;
 
 /** Writes a campaign directory of synthetic recordings through the production writers. */
 final class SyntheticCampaign {
@@ -42,27 +44,39 @@ final class SyntheticCampaign {
   /** What the planning of later trials observes on the servers. */
   ReplicationResolver resolver = ReplicationResolver.NONE;
 
+  /** What each node reports in later attempts. */
+  ServerObservation server = new ServerObservation("database-1", "", new TreeMap<>());
+
   private final CampaignBuilder builder;
   private final int day;
   private TrialSettings settings;
-  private ServerObservation server;
   private int trialCount;
   private int attemptCount;
 
+  /** Creates a campaign whose presets need no proof. */
   SyntheticCampaign(Path parentDirectory, int day) {
+    this(
+        parentDirectory,
+        day,
+        new AnswerSettings(AnswerSettings.DEFAULT.correlation(), FaultReader.PRESETS));
+  }
+
+  SyntheticCampaign(Path parentDirectory, int day, AnswerSettings answerSettings) {
     this.day = day;
     directory = parentDirectory.resolve("night " + day);
     builder =
         new CampaignBuilder(
-            "night-" + day, Instant.parse("2027-01-01T00:00:00Z").plus(Duration.ofDays(day)));
+            new CampaignInfo(
+                "night-" + day,
+                Instant.parse("2027-01-01T00:00:00Z").plus(Duration.ofDays(day)).toString(),
+                answerSettings));
     setServer("1.0", "on");
   }
 
   /** Sets what the server reports in later attempts. */
   void setServer(String version, String strictMode) {
     server =
-        new ServerObservation(
-            "database-1", version, new TreeMap<>(Map.of("strict_mode", strictMode)));
+        server.withVersion(version).withSettings(new TreeMap<>(Map.of("strict_mode", strictMode)));
   }
 
   SyntheticCampaign planTrial(String profile, Expectation expectation, String... overrides) {

@@ -32,16 +32,7 @@ final class SyntheticObservations {
             createLoad(60_000, newPrimary),
             new ReadObservation(newPrimary, 60_000, 61_000));
     List<ServerObservation> servers =
-        Stream.of("database-1", "database-3")
-            .map(
-                node ->
-                    new ServerObservation(
-                        node,
-                        server.version(),
-                        server.settings(),
-                        server.replication(),
-                        server.configuration()))
-            .toList();
+        Stream.of("database-1", "database-3").map(node -> server.withNode(node)).toList();
     long sentCount = kind == SyntheticAttempt.SHORTFALL ? 55_000 : 60_000;
     return new Observations(
         List.of(

@@ -26,7 +26,6 @@ import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.report.Verification;
-import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.TrialResult;
@@ -160,20 +159,6 @@ class LegacyCampaignTest {
     assertThat(verification.corrections())
         .anyMatch(
             text -> text.endsWith("async is no (stored: not_yet, and in another variant no)"));
-  }
-
-  @Test
-  void faultNoneSplitsNoProfileAcrossCampaigns() throws IOException {
-    CampaignResult stored =
-        CampaignFiles.read(Path.of("src/test/resources/format-3-split-profile"));
-
-    assertThat(
-            ProfileView.createViews(
-                stored.trials().stream().map(trial -> trial.withCampaignId(trial.fault())).toList(),
-                stored.settings(),
-                Answer.DEFAULT_TARGET))
-        .extracting(view -> view.getProfile().name())
-        .containsExactly("async", "safe");
   }
 
   @Test

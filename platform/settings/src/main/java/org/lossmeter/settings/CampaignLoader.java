@@ -82,6 +82,9 @@ public final class CampaignLoader {
     Optional<Long> seed =
         campaign.findValue("seed").map(value -> value.asLong(Long.MIN_VALUE, Long.MAX_VALUE));
     int maxReruns = campaign.getInt("max_reruns", 2, 0, 10);
+    double correlation =
+        campaign.getDecimal("correlation", AnswerSettings.DEFAULT.correlation(), 1);
+    List<Value> unproven = campaign.getList("accept_unproven", MAX_FAULTS, Function.identity());
     Value profiles =
         campaign
             .findValue("profiles")
@@ -92,8 +95,33 @@ public final class CampaignLoader {
     if (trials.isEmpty()) {
       throw document.createError("plans no trial, because its profiles or faults are empty");
     }
-    CampaignSettings unseeded = new CampaignSettings(List.copyOf(trials), maxReruns, null);
+    CampaignSettings unseeded =
+        new CampaignSettings(
+            List.copyOf(trials),
+            maxReruns,
+            new AnswerSettings(correlation, resolveFaultTypes(unproven)),
+            null);
     return seed.map(unseeded::withSeed).orElse(unseeded);
+  }
+
+  /** A name is a preset, the type of a planned fault, or {@code all} for every planned fault. */
+  private List<String> resolveFaultTypes(List<Value> names) {
+    List<String> planned =
+        trials.stream().map(trial -> trial.settings().fault().type()).distinct().toList();
+    List<String> types = new ArrayList<>();
+    for (Value name : names) {
+      if (name.isWord("all")) {
+        types.addAll(planned);
+      } else if (name.isWord("extended")) {
+        types.addAll(FaultReader.EXTENDED_PRESETS);
+      } else if (planned.contains(name.asLabel()) || FaultReader.isPreset(name.asLabel())) {
+        types.add(name.asLabel());
+      } else {
+        throw name.createMismatch(
+            "all, or one of the campaign's faults: " + String.join(", ", planned));
+      }
+    }
+    return types.stream().distinct().toList();
   }
 
   private void addProfile(String name, Value value) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seed null if the file states none. The trials then have no seeds until {@link #withSeed}
  */
-public record CampaignSettings(List<PlannedTrial> trials, int maxReruns, @Nullable Long seed) {
+public record CampaignSettings(
+    List<PlannedTrial> trials, int maxReruns, AnswerSettings answerSettings, @Nullable Long seed) {
   /** Seeds stay exact in JSON readers that store numbers as doubles. */
   public static final long SEED_BOUND = 1L << 48;
 
@@ -30,6 +31,6 @@ public record CampaignSettings(List<PlannedTrial> trials, int maxReruns, @Nullab
               trial.settings().withSeed(seeds.nextLong(SEED_BOUND)),
               trial.expectLoss()));
     }
-    return new CampaignSettings(List.copyOf(seeded), maxReruns, newSeed);
+    return new CampaignSettings(List.copyOf(seeded), maxReruns, answerSettings, newSeed);
   }
 }

@@ -12,7 +12,6 @@ import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.RoundTally;
-import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -88,17 +87,6 @@ public final class AttemptRules {
   /** Returns whether a fault may have been injected and its loss was never counted. */
   static boolean isUncountedFault(AttemptSummary attempt) {
     return attempt.counts() == null && attempt.evidence().faultBegan();
-  }
-
-  /** Returns whether the attempt's observations allow that its fault hit {@code servers}. */
-  static boolean mayHaveUsedServers(AttemptSummary attempt, @Nullable ServerSummary servers) {
-    ServerSummary observed = attempt.evidence().servers();
-    return observed == null
-        || attempt.evidence().serversChanged()
-        || observed.equals(servers)
-        || (servers != null
-            && !observed.listUnknownSettings().isEmpty()
-            && observed.mayMatch(servers));
   }
 
   /** Returns whether a query of a new primary failed to return an acknowledged write. */

@@ -20,7 +20,7 @@ public final class CampaignRules {
   private CampaignRules() {}
 
   /** Zero loss needs a profile under test, and no finding to any profile. */
-  public static Verdict decideVerdict(List<ProfileSummary> profiles) {
+  static Verdict decideVerdict(List<ProfileSummary> profiles) {
     return profiles.stream().anyMatch(ProfileSummary::isUnderTest)
         ? toVerdict(profiles.stream().flatMap(profile -> profile.findings().stream()).toList())
         : Verdict.INCONCLUSIVE;

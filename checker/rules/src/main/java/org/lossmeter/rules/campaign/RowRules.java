@@ -1,11 +1,12 @@
 package org.lossmeter.rules.campaign;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -21,15 +22,23 @@ public final class RowRules {
     List<AttemptSummary> attempts = TrialSummary.listAttempts(trials);
     return CampaignTotals.sumAttempts(
         trials,
-        attempts.stream().filter(attempt -> !AttemptRules.isReplaceable(attempt)).toList(),
+        attempts.stream().filter(RowRules::addsToTotals).toList(),
         Lists.countMatches(attempts, AttemptRules::isUnresolved),
         attempts.stream().mapToInt(AttemptRules::countUnresolvedRounds).sum(),
         Lists.countMatches(attempts, AttemptRules::isUncountedFault));
   }
 
+  /** A clean attempt of formats 1 to 6 is no evidence, but no rerun replaces its counts. */
+  private static boolean addsToTotals(AttemptSummary attempt) {
+    return !AttemptRules.isReplaceable(attempt) || attempt.reasons().contains(Reason.LEGACY_FORMAT);
+  }
+
   /** The uncovered rounds of {@code sharedAttempts}, of other variants, count as losses too. */
   static CampaignRow createRow(
-      RowKey key, List<TrialSummary> trials, List<AttemptSummary> sharedAttempts) {
+      RowKey key,
+      List<TrialSummary> trials,
+      List<AttemptSummary> sharedAttempts,
+      double correlation) {
     CampaignTotals totals = sumTrials(trials);
     // An unplanned row holds only losses, and so is no sample.
     if (totals.countConclusive() == 0 || key.unplanned()) {
@@ -41,40 +50,52 @@ public final class RowRules {
     return key.createRow(
         trials,
         totals,
-        computeBound(totals.countWithLoss() + assumedCount, countCleanRounds(trials)),
-        computeBound(totals.failoversWithLoss() + assumedCount, countCleanFailovers(trials)),
-        computeTrialBound(trials, sharedAttempts.size()),
+        computeBound(sampleRounds(trials, totals.countWithLoss() + assumedCount), correlation),
+        computeBound(
+            sampleFailovers(trials, totals.failoversWithLoss() + assumedCount), correlation),
+        computeBound(sampleTrials(trials, sharedAttempts.size()), /* correlation= */ 0),
         sharedCount);
   }
 
   /** Returns the clean rounds that count in the bound of the row of {@code trials}. */
-  public static int countCleanRounds(List<TrialSummary> trials) {
-    return sumOncePerSeed(trials, attempt -> attempt.evidence().rounds().countClean());
+  static RoundSample sampleRounds(List<TrialSummary> trials, int eventCount) {
+    return new RoundSample(countOncePerSeed(trials, RowRules::countCleanRounds), eventCount);
   }
 
-  /** Like {@link #countCleanRounds}, without the recoveries. */
-  public static int countCleanFailovers(List<TrialSummary> trials) {
-    return sumOncePerSeed(trials, attempt -> attempt.evidence().rounds().countCleanFailovers());
+  /** Like {@link #sampleRounds}, without the recoveries. */
+  static RoundSample sampleFailovers(List<TrialSummary> trials, int eventCount) {
+    return new RoundSample(
+        countOncePerSeed(trials, attempt -> attempt.evidence().rounds().countCleanFailovers()),
+        eventCount);
   }
 
-  /** Attempts with one seed draw the same rounds, so only the largest is evidence against loss. */
-  private static int sumOncePerSeed(
-      List<TrialSummary> trials, ToIntFunction<AttemptSummary> counter) {
-    Map<Long, Integer> countsBySeed = new HashMap<>();
-    for (AttemptSummary attempt : TrialSummary.listAttempts(trials)) {
-      countsBySeed.merge(attempt.evidence().seed(), counter.applyAsInt(attempt), Math::max);
-    }
-    return countsBySeed.values().stream().mapToInt(Integer::intValue).sum();
-  }
-
-  private static @Nullable Double computeTrialBound(
-      List<TrialSummary> trials, int sharedAttemptCount) {
-    return computeBound(
-        Lists.countMatches(TrialSummary.listAttempts(trials), RowRules::mayHaveLostWrites)
-            + sharedAttemptCount,
-        sumOncePerSeed(
+  /** Takes each whole attempt as one round. */
+  private static RoundSample sampleTrials(List<TrialSummary> trials, int sharedAttemptCount) {
+    return new RoundSample(
+        countOncePerSeed(
             trials,
-            attempt -> AttemptRules.isComplete(attempt) && !mayHaveLostWrites(attempt) ? 1 : 0));
+            attempt -> AttemptRules.isComplete(attempt) && !mayHaveLostWrites(attempt) ? 1 : 0),
+        Lists.countMatches(TrialSummary.listAttempts(trials), RowRules::mayHaveLostWrites)
+            + sharedAttemptCount);
+  }
+
+  /**
+   * Attempts with one seed draw the same rounds, so only the largest is evidence against loss. An
+   * attempt without a clean round gets no element.
+   */
+  private static List<Integer> countOncePerSeed(
+      List<TrialSummary> trials, ToIntFunction<AttemptSummary> counter) {
+    Map<Long, Integer> countsBySeed = new LinkedHashMap<>();
+    for (AttemptSummary attempt : TrialSummary.listAttempts(trials)) {
+      if (countCleanRounds(attempt) > 0) {
+        countsBySeed.merge(attempt.evidence().seed(), counter.applyAsInt(attempt), Math::max);
+      }
+    }
+    return List.copyOf(countsBySeed.values());
+  }
+
+  private static int countCleanRounds(AttemptSummary attempt) {
+    return attempt.evidence().rounds().countClean();
   }
 
   private static boolean mayHaveLostWrites(AttemptSummary attempt) {
@@ -82,8 +103,9 @@ public final class RowRules {
     return rounds.withLoss() > 0 || rounds.uncovered() > 0 || AttemptRules.isUnresolved(attempt);
   }
 
-  private static @Nullable Double computeBound(int lossCount, int cleanCount) {
-    long sampleCount = (long) lossCount + cleanCount;
-    return sampleCount == 0 ? null : ConfidenceBound.computeUpperBound(lossCount, sampleCount);
+  private static @Nullable Double computeBound(RoundSample sample, double correlation) {
+    return sample.countCleanRounds() + sample.eventCount() == 0
+        ? null
+        : ConfidenceBound.computeUpperBound(sample, correlation);
   }
 }

@@ -7,25 +7,31 @@ import static org.lossmeter.result.Answer.YES;
 import static org.lossmeter.result.Verdict.INCONCLUSIVE;
 import static org.lossmeter.result.Verdict.LOSS;
 import static org.lossmeter.result.Verdict.ZERO_LOSS;
-import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
+import static org.lossmeter.rules.campaign.CampaignModel.computeUpperBound;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.recording.observation.CommitOverride;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.AnswerObstacle;
 import org.lossmeter.result.CalibrationOutcome.Status;
+import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.Expectation;
-import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignModel.Attempt;
 
 class AnswerRulesTest {
+  private static final String UNSAFE = "{'replication': {'mode': 'async'}}";
+
   private final CampaignModel campaign = new CampaignModel().addCleanTrial();
 
   @Test
@@ -35,12 +41,11 @@ class AnswerRulesTest {
 
   @Test
   void boundThatEqualsTheTargetMeetsIt() {
-    List<ProfileSummary> profiles = campaign.listProfiles();
-    double bound = computeUpperBound(0, 100);
+    campaign.targetBound = computeUpperBound(0, 100);
+    campaign.assertResult(ZERO_LOSS, YES);
 
-    assertThat(new AnswerRules(profiles, bound).decideAnswer(profiles.get(0))).isEqualTo(YES);
-    assertThat(new AnswerRules(profiles, Math.nextDown(bound)).decideAnswer(profiles.get(0)))
-        .isEqualTo(NOT_YET);
+    campaign.targetBound = Math.nextDown(campaign.targetBound);
+    campaign.assertResult(ZERO_LOSS, NOT_YET);
   }
 
   @ParameterizedTest
@@ -89,12 +94,14 @@ class AnswerRulesTest {
   @Test
   void uncoveredRoundOnlyRaisesTheBound() {
     new CampaignModel().addTrial(Attempt::leaveRoundUncovered).assertResult(INCONCLUSIVE, NOT_YET);
-    campaign.addTrial(Attempt::leaveRoundUncovered).assertResult(INCONCLUSIVE, YES);
+    campaign.addTrial(Attempt::leaveRoundUncovered).assertResult(INCONCLUSIVE, NOT_YET);
+    campaign.addCleanTrial().assertResult(INCONCLUSIVE, YES);
   }
 
   @Test
   void uncoveredRoundOfAStoppedAttemptOnlyRaisesTheBound() {
     campaign
+        .addCleanTrial()
         .addCleanTrial()
         .addTrial(
             attempt -> {
@@ -121,16 +128,15 @@ class AnswerRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"safe,ZERO_LOSS,NOT_YET", "calibration,CALIBRATION,NOT_YET", "other,ZERO_LOSS,YES"})
-  void pendingTrialRulesOutYesUntilItEnds(
-      String profile, Expectation expectation, Answer expected) {
+  @CsvSource({"safe,ZERO_LOSS", "calibration,CALIBRATION", "other,ZERO_LOSS"})
+  void pendingTrialRulesOutYesUntilItEnds(String profile, Expectation expectation) {
     campaign.addTrial(
         profile, expectation, List.of(attempt -> attempt.calibration = Status.PASSED));
     campaign.assertResult(ZERO_LOSS, YES);
 
     campaign.trials.set(1, campaign.trials.get(1).withPending(true));
 
-    campaign.assertResult(INCONCLUSIVE, expected);
+    campaign.assertResult(INCONCLUSIVE, NOT_YET);
   }
 
   @Test
@@ -143,11 +149,8 @@ class AnswerRulesTest {
           attempt.loseWrites();
           attempt.stopByHarness();
         });
-    List<ProfileSummary> variants = campaign.listProfiles();
 
-    assertThat(variants)
-        .extracting(new AnswerRules(variants, 0.03)::decideAnswer)
-        .containsExactly(NO, NOT_YET);
+    assertThat(campaign.listAnswers()).containsExactly(NO, NOT_YET);
   }
 
   @ParameterizedTest
@@ -179,9 +182,8 @@ class AnswerRulesTest {
         });
     TrialSummary last = campaign.trials.remove(campaign.trials.size() - 1);
     campaign.trials.add(last.withPending(event.equals("pending")));
-    List<ProfileSummary> variants = campaign.listProfiles();
 
-    assertThat(new AnswerRules(variants, 0.03).decideAnswer(variants.get(1))).isEqualTo(NOT_YET);
+    assertThat(campaign.listAnswers().get(1)).isEqualTo(NOT_YET);
   }
 
   @ParameterizedTest
@@ -241,8 +243,9 @@ class AnswerRulesTest {
       Answer expected) {
     CampaignModel pool = new CampaignModel();
     ServerSummary servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("on")));
-    // With 200 clean rounds, one uncovered round still meets the target.
+    // With 300 clean rounds, one uncovered round still meets the target.
     pool.addTrial(attempt -> attempt.servers = servers)
+        .addTrial(attempt -> attempt.servers = servers)
         .addTrial(attempt -> attempt.servers = servers);
     pool.campaignId = "night-2";
     pool.addTrial(
@@ -258,7 +261,7 @@ class AnswerRulesTest {
 
     pool.assertResult(INCONCLUSIVE, expected);
     assertThat(pool.getFirstRow().lossProbabilityBound())
-        .isEqualTo(computeUpperBound(expectedCount, 200 + expectedCount));
+        .isEqualTo(computeUpperBound(expectedCount, 300 + expectedCount));
   }
 
   @ParameterizedTest
@@ -296,23 +299,7 @@ class AnswerRulesTest {
 
     campaign.campaignId = "night-1";
     campaign.fault = "kill-9";
-    campaign.addCleanTrial().assertResult(INCONCLUSIVE, YES);
-  }
-
-  @Test
-  void unobservedLossUnderOtherSettingsDoesNotChangeTheAnswer() {
-    campaign.campaignId = "night-2";
-    campaign.fault = "pause";
-    campaign.addTrial(
-        attempt -> {
-          attempt.loseWrites();
-          attempt.stopByHarness();
-        });
-    List<ProfileSummary> variants = Pooling.groupProfiles(campaign.trials, digest -> digest);
-
-    assertThat(variants)
-        .extracting(new AnswerRules(variants, 0.03)::decideAnswer)
-        .containsExactly(YES, NO);
+    campaign.addCleanTrial().addCleanTrial().assertResult(INCONCLUSIVE, YES);
   }
 
   @Test
@@ -347,6 +334,7 @@ class AnswerRulesTest {
   @Test
   void findingsOfAControlDoNotCountAgainstAnotherProfile() {
     campaign
+        .useSettings(UNSAFE)
         .addTrial(
             "control",
             Expectation.LOSS,
@@ -365,6 +353,7 @@ class AnswerRulesTest {
   @Test
   void findingsOfAnotherProfileUnderTestDoNotChangeTheAnswer() {
     campaign
+        .useSettings(UNSAFE)
         .addTrial(
             "unsafe", Expectation.ZERO_LOSS, List.of(Attempt::endInvalid, Attempt::loseWrites))
         .assertResult(LOSS, YES);
@@ -373,6 +362,7 @@ class AnswerRulesTest {
   @Test
   void everyFinishedControlMustLoseWritesUnderItsPlannedFault() {
     campaign
+        .useSettings(UNSAFE)
         .addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
         .addTrial(
             "other",
@@ -388,27 +378,33 @@ class AnswerRulesTest {
 
   @Test
   void unstartedControlIsAwaitedUntilItHasPassed() {
-    campaign.addTrial("unstarted", Expectation.LOSS, List.of()).assertResult(INCONCLUSIVE, NOT_YET);
+    campaign
+        .useSettings(UNSAFE)
+        .addTrial("unstarted", Expectation.LOSS, List.of())
+        .assertResult(INCONCLUSIVE, NOT_YET);
     campaign.campaignId = "unrelated";
     campaign
         .addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
         .assertResult(INCONCLUSIVE, NOT_YET);
-    campaign.addCleanTrial().assertResult(INCONCLUSIVE, NOT_YET);
     campaign
         .addTrial("unstarted", Expectation.LOSS, List.of(Attempt::loseWrites))
         .assertResult(INCONCLUSIVE, YES);
   }
 
   @ParameterizedTest
-  @CsvSource({"async,0,NOT_YET", "semi-sync,0,NOT_YET", "semi-sync,1,YES"})
+  @CsvSource({
+    "async,0,INCONCLUSIVE,NOT_YET",
+    "semi-sync,0,INCONCLUSIVE,NOT_YET",
+    "semi-sync,1,ZERO_LOSS,YES"
+  })
   void primaryThatWasObservedToWaitForNoReplicaGetsNoYes(
-      String mode, int waitCount, Answer expected) {
+      String mode, int waitCount, Verdict expectedVerdict, Answer expected) {
     campaign
         .addTrial(
             attempt ->
                 attempt.replication =
                     new ReplicationObservation(mode, waitCount, "never", "fsync", null))
-        .assertResult(ZERO_LOSS, expected);
+        .assertResult(expectedVerdict, expected);
   }
 
   @Test
@@ -438,11 +434,8 @@ class AnswerRulesTest {
     CampaignModel controls =
         new CampaignModel().addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites));
 
-    assertThat(CampaignRules.decideVerdict(controls.listProfiles())).isEqualTo(INCONCLUSIVE);
-    assertThat(
-            new AnswerRules(controls.listProfiles(), 0.03)
-                .canReachYes(controls.listProfiles().get(0)))
-        .isFalse();
+    controls.assertResult(INCONCLUSIVE, null);
+    assertThat(controls.getFirstProfile().forecast()).isNull();
   }
 
   @ParameterizedTest
@@ -469,5 +462,74 @@ class AnswerRulesTest {
                 },
                 PoolingTest::upgradeServers))
         .assertResult(INCONCLUSIVE, expected);
+  }
+
+  @Test
+  void commitOverrideRulesOutYes() {
+    ServerSummary servers =
+        CampaignModel.SERVERS.withCommitOverrides(
+            List.of(new CommitOverride("role payments", "synchronous_commit", "off")));
+    CampaignModel overridden = new CampaignModel().addTrial(attempt -> attempt.servers = servers);
+
+    overridden.assertResult(INCONCLUSIVE, NOT_YET);
+    assertThat(overridden.getFirstProfile().isYesRuledOut()).isTrue();
+  }
+
+  @Test
+  void missingInputWithholdsYesAndKeepsTheVerdict() {
+    ServerSummary servers =
+        CampaignModel.SERVERS.withMissingInputs(List.of(new MissingInput("standby_names", "")));
+    CampaignModel open = new CampaignModel().addTrial(attempt -> attempt.servers = servers);
+
+    open.assertResult(ZERO_LOSS, NOT_YET);
+    assertThat(open.getFirstProfile().obstacles()).containsExactly(AnswerObstacle.MISSING_INPUTS);
+    assertThat(open.getFirstProfile().forecast()).isNull();
+  }
+
+  @Test
+  void yesNeedsEveryKnownCampaignSealedAndIncludedOrExcluded() {
+    List<String> ids = List.of("night-1");
+    List<String> otherIds = List.of("night-0");
+    campaign.scope = CampaignScope.of(ids, ids);
+    assertThat(campaign.getFirstProfile().obstacles())
+        .containsExactly(AnswerObstacle.UNSEALED_CAMPAIGNS);
+
+    campaign.scope = new CampaignScope(ids, List.of(), otherIds, List.of(), List.of());
+    assertThat(campaign.getFirstProfile().obstacles())
+        .containsExactly(AnswerObstacle.MISSING_CAMPAIGNS);
+
+    campaign.scope = new CampaignScope(ids, List.of(), List.of(), otherIds, List.of());
+    campaign.assertResult(ZERO_LOSS, YES);
+  }
+
+  @Test
+  void correlatedRoundsOfOneTrialGiveNoYes() {
+    campaign.correlation = 0.2;
+    campaign.assertResult(ZERO_LOSS, NOT_YET);
+
+    long trialCount = campaign.getFirstProfile().forecast().sumRows().trialCount();
+    for (int index = 1; index < trialCount; index++) {
+      campaign.addCleanTrial().assertResult(ZERO_LOSS, NOT_YET);
+    }
+    campaign.addCleanTrial().assertResult(ZERO_LOSS, YES);
+  }
+
+  @Test
+  void legacyCampaignWithoutFindingChangesNoNewerResult() {
+    campaign.campaignId = "old";
+    Consumer<Attempt> imported =
+        attempt -> {
+          attempt.legacyFormat = true;
+          attempt.build = "0.2.0";
+          attempt.verdict = INCONCLUSIVE;
+          attempt.conclusive = 0;
+        };
+    campaign
+        .addTrial(imported)
+        .addTrial("calibration", Expectation.CALIBRATION, List.of(imported))
+        .useSettings(UNSAFE)
+        .addTrial("control", Expectation.LOSS, List.of(imported))
+        .addTrial("async", Expectation.ZERO_LOSS, List.of(imported))
+        .assertResult(ZERO_LOSS, YES);
   }
 }

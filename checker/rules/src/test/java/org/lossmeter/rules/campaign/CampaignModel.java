@@ -1,23 +1,31 @@
 package org.lossmeter.rules.campaign;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.lossmeter.common.Json;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CalibrationOutcome;
+import org.lossmeter.result.CampaignAssessment;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.ObservedSetup;
+import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.ServerSummary;
@@ -26,9 +34,22 @@ import org.lossmeter.result.Verdict;
 
 /** Builds a campaign from summaries of attempts that have no recording. */
 final class CampaignModel {
-  private static final ServerSummary SERVERS = new ServerSummary(List.of("1.0"), Map.of());
+  static final ServerSummary SERVERS = new ServerSummary(List.of("1.0"), Map.of());
 
   final List<TrialSummary> trials = new ArrayList<>();
+  final Map<String, JsonNode> settingsByDigest = new HashMap<>();
+  CampaignScope scope = CampaignScope.of(List.of(), List.of());
+  double correlation = 0;
+
+  /** By campaign ID. Any other campaign accepts all faults without a proof. */
+  final Map<String, List<String>> acceptUnproven = new HashMap<>();
+
+  /** The lowest target that 99 clean, independent rounds meet. */
+  double targetBound = 0.032;
+
+  /** The digest of later trials; null for the name of their fault. */
+  String settingsDigest;
+
   String campaignId = "night-1";
   String fault = "kill-9";
   private int attemptCount;
@@ -38,6 +59,7 @@ final class CampaignModel {
     String id = "attempt";
     long seed;
     Verdict verdict = Verdict.ZERO_LOSS;
+    int planned = 100;
     int conclusive = 100;
     int withLoss;
     int recoveries;
@@ -90,7 +112,7 @@ final class CampaignModel {
       LossBounds bounds = new LossBounds(withLoss, withLoss + uncovered + logOnlyAcks);
       RoundTally rounds =
           new RoundTally(
-              100,
+              planned,
               conclusive,
               withLoss,
               recoveries,
@@ -176,12 +198,14 @@ final class CampaignModel {
 
   /** Adds a trial with one attempt for each element of {@code changes}. */
   CampaignModel addTrial(String profile, Expectation expectation, List<Consumer<Attempt>> changes) {
+    String digest = Objects.requireNonNullElse(settingsDigest, fault);
+    settingsByDigest.putIfAbsent(digest, parseJson("{'replication': {'mode': 'semi-sync'}}"));
     List<AttemptSummary> attempts = new ArrayList<>();
     for (Consumer<Attempt> change : changes) {
       Attempt attempt = new Attempt();
       attempt.seed = ++attemptCount;
       change.accept(attempt);
-      attempts.add(attempt.summarize(fault));
+      attempts.add(attempt.summarize(digest));
     }
     trials.add(
         new TrialSummary(
@@ -190,25 +214,68 @@ final class CampaignModel {
             profile,
             fault,
             expectation,
-            fault,
+            digest,
             "build",
             attempts));
     return this;
   }
 
+  /** Gives later trials the recorded settings {@code json}, with single quotes for double ones. */
+  CampaignModel useSettings(String json) {
+    settingsDigest = "settings-" + settingsByDigest.size();
+    settingsByDigest.put(settingsDigest, parseJson(json));
+    return this;
+  }
+
+  private static JsonNode parseJson(String json) {
+    return Json.fromBytes(json.replace('\'', '"').getBytes(UTF_8), JsonNode.class);
+  }
+
+  CampaignAssessment evaluateCampaign() {
+    List<String> faults = trials.stream().map(TrialSummary::fault).distinct().toList();
+    return CampaignEvaluator.evaluateCampaign(
+        new CampaignInput(
+            trials,
+            settingsByDigest,
+            Set.of("kill-9", "pause"),
+            trials.stream()
+                .map(TrialSummary::campaignId)
+                .distinct()
+                .map(
+                    id ->
+                        new CampaignInput.Assumptions(
+                            id, correlation, acceptUnproven.getOrDefault(id, faults)))
+                .toList(),
+            scope,
+            targetBound));
+  }
+
   List<ProfileSummary> listProfiles() {
-    return Pooling.groupProfiles(trials, digest -> "shared");
+    return evaluateCampaign().profiles().stream().map(ProfileAssessment::profile).toList();
+  }
+
+  /** Returns null for each control and calibration. */
+  List<Answer> listAnswers() {
+    return evaluateCampaign().profiles().stream().map(ProfileAssessment::answer).toList();
+  }
+
+  ProfileAssessment getFirstProfile() {
+    return evaluateCampaign().profiles().get(0);
   }
 
   CampaignRow getFirstRow() {
     return listProfiles().get(0).rows().get(0);
   }
 
-  /** Checks the first profile's answer at a target of 3%, which 99 clean rounds meet. */
+  /** Checks the verdict and the first profile's answer. */
   void assertResult(Verdict expectedVerdict, Answer expectedAnswer) {
-    List<ProfileSummary> profiles = listProfiles();
-    assertThat(CampaignRules.decideVerdict(profiles)).isEqualTo(expectedVerdict);
-    assertThat(new AnswerRules(profiles, 0.03).decideAnswer(profiles.get(0)))
-        .isEqualTo(expectedAnswer);
+    assertThat(evaluateCampaign().verdict()).isEqualTo(expectedVerdict);
+    assertThat(getFirstProfile().answer()).isEqualTo(expectedAnswer);
+  }
+
+  /** Returns the bound of {@code roundCount} independent rounds, including {@code eventCount}. */
+  static double computeUpperBound(int eventCount, int roundCount) {
+    return ConfidenceBound.computeUpperBound(
+        new RoundSample(List.of(roundCount - eventCount), eventCount), /* correlation= */ 0);
   }
 }

@@ -2,11 +2,10 @@ package org.lossmeter.rules.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.result.Verdict.ZERO_LOSS;
-import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
+import static org.lossmeter.rules.campaign.CampaignModel.computeUpperBound;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
@@ -77,22 +76,21 @@ class PoolingTest {
 
   @Test
   void faultThatChangesOtherSettingsSplitsNoProfile() {
-    campaign.addCleanTrial().campaignId = "night-2";
+    campaign.useSettings("{'load': {'timeout': '1s'}}").addCleanTrial().campaignId = "night-2";
+    String sharedDigest = campaign.settingsDigest;
     campaign.fault = "pause";
-    campaign.addCleanTrial().campaignId = "night-3";
+    campaign.useSettings("{'load': {'timeout': '2s'}}").addCleanTrial().campaignId = "night-3";
     campaign.fault = "none";
-    campaign.addTrial(Attempt::loseWrites).fault = "kill-9";
+    campaign.useSettings("{'load': {'timeout': '3s'}}").addTrial(Attempt::loseWrites);
+    campaign.fault = "kill-9";
+    campaign.settingsDigest = sharedDigest;
     campaign.addCleanTrial();
 
     // Each fault has other shared settings. Only night-2 has none in common with night-3.
-    List<ProfileSummary> profiles = Pooling.groupProfiles(campaign.trials, Function.identity());
-
-    assertThat(profiles)
+    assertThat(campaign.listProfiles())
         .extracting(profile -> profile.rows().stream().map(CampaignRow::fault).toList())
         .containsExactly(List.of("kill-9", "none"), List.of("pause"));
-    assertThat(profiles)
-        .extracting(new AnswerRules(profiles, 0.03)::decideAnswer)
-        .containsExactly(Answer.NO, Answer.YES);
+    assertThat(campaign.listAnswers()).containsExactly(Answer.NO, Answer.NOT_YET);
   }
 
   @Test

@@ -3,9 +3,7 @@ package org.lossmeter.rules.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
@@ -25,7 +23,6 @@ import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Expectation;
-import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
@@ -36,7 +33,8 @@ import org.lossmeter.rules.trial.RoundsBuilder;
 class RoundCampaignTest {
   private static final int ROUND_COUNT = 120;
 
-  private final List<TrialSummary> trials = new ArrayList<>();
+  private final CampaignModel campaign = new CampaignModel();
+  private final List<TrialSummary> trials = campaign.trials;
   private int attemptCount;
 
   @Test
@@ -45,8 +43,8 @@ class RoundCampaignTest {
     CampaignRow row = assertCampaign(Verdict.ZERO_LOSS, Answer.YES);
     assertThat(row.totals().failovers()).isEqualTo(354);
     assertThat(row.totals().inconclusiveRounds()).isEqualTo(6);
-    assertThat(row.lossProbabilityBound()).isEqualTo(ConfidenceBound.computeUpperBound(0, 354));
-    assertThat(row.trialLossProbabilityBound()).isEqualTo(ConfidenceBound.computeUpperBound(0, 3));
+    assertThat(row.lossProbabilityBound()).isEqualTo(CampaignModel.computeUpperBound(0, 354));
+    assertThat(row.trialLossProbabilityBound()).isEqualTo(CampaignModel.computeUpperBound(0, 3));
   }
 
   @ParameterizedTest
@@ -69,7 +67,7 @@ class RoundCampaignTest {
     RoundsBuilder builder = runRounds(0);
     addTrial(builder.reconcile(builder.sendWrites(1, Outcome.UNCOVERED)), runRounds(0).reconcile());
     assertThat(assertCampaign(Verdict.INCONCLUSIVE, Answer.NOT_YET).lossProbabilityBound())
-        .isEqualTo(ConfidenceBound.computeUpperBound(1, 240));
+        .isEqualTo(CampaignModel.computeUpperBound(1, 240));
   }
 
   @ParameterizedTest
@@ -119,7 +117,7 @@ class RoundCampaignTest {
     TrialResult result = builder.reconcile(plannedLost, second);
     addTrial(result);
 
-    List<CampaignRow> rows = Pooling.groupProfiles(trials, Function.identity()).get(0).rows();
+    List<CampaignRow> rows = campaign.listProfiles().get(0).rows();
 
     assertThat(rows)
         .extracting(
@@ -136,7 +134,7 @@ class RoundCampaignTest {
     builder.invalidity = new Invalidity(Reason.LEDGER_MAJORITY_LOST, "");
     trials.clear();
     addTrial(Reconciler.reconcile(builder.build(ReadRows.empty())));
-    assertThat(Pooling.groupProfiles(trials, Function.identity()).get(0).rows())
+    assertThat(campaign.listProfiles().get(0).rows())
         .extracting(
             row -> row.totals().countWithLoss(),
             row -> LossBounds.ZERO.add(row.lossBounds()).lower())
@@ -164,7 +162,7 @@ class RoundCampaignTest {
     assertCampaign(Verdict.LOSS, Answer.NO);
 
     List<CampaignRow> lossRows =
-        Pooling.groupProfiles(trials, Function.identity()).get(0).rows().stream()
+        campaign.listProfiles().get(0).rows().stream()
             .filter(row -> row.lossBounds() != null && row.lossBounds().lower() > 0)
             .toList();
 
@@ -212,10 +210,9 @@ class RoundCampaignTest {
   }
 
   private CampaignRow assertCampaign(Verdict verdict, Answer answer) {
-    List<ProfileSummary> profiles = Pooling.groupProfiles(trials, Function.identity());
-    assertThat(profiles).hasSize(1);
-    assertThat(CampaignRules.decideVerdict(profiles)).isEqualTo(verdict);
-    assertThat(new AnswerRules(profiles, 0.01).decideAnswer(profiles.get(0))).isEqualTo(answer);
-    return profiles.get(0).rows().get(0);
+    campaign.targetBound = 0.01;
+    assertThat(campaign.listProfiles()).hasSize(1);
+    campaign.assertResult(verdict, answer);
+    return campaign.getFirstRow();
   }
 }

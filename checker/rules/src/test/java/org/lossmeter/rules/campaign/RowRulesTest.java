@@ -2,7 +2,7 @@ package org.lossmeter.rules.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.result.Verdict.INCONCLUSIVE;
-import static org.lossmeter.rules.campaign.ConfidenceBound.computeUpperBound;
+import static org.lossmeter.rules.campaign.CampaignModel.computeUpperBound;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,13 +94,6 @@ class RowRulesTest {
 
     assertThat(row.lossProbabilityBound()).isNull();
     assertThat(row.lossBounds()).isEqualTo(new LossBounds(0, 1));
-  }
-
-  /** The expected values are 1 - 0.05^(1/2), 0.95^(1/2) and 1, rounded up. */
-  @ParameterizedTest
-  @CsvSource({"0,0.776394", "1,0.974680", "2,1"})
-  void boundOfTwoRoundsMatchesItsClosedForm(int lossCount, double expected) {
-    assertThat(computeUpperBound(lossCount, 2)).isEqualTo(expected);
   }
 
   @Test

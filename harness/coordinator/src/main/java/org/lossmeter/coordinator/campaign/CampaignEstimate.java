@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,10 @@ import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.coordinator.placement.Resources;
+import org.lossmeter.report.CampaignBuilder;
+import org.lossmeter.report.CampaignInfo;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.view.PlanForecast;
 
 /** Estimates the resources and the time that a campaign needs. Performs no I/O. */
 public final class CampaignEstimate {
@@ -67,7 +72,18 @@ public final class CampaignEstimate {
     } catch (UsageException e) {
       lines.add("The campaign cannot run there: " + e.getMessage() + ".");
     }
+    lines.addAll(PlanForecast.formatLines(buildPlannedResult()));
     return lines;
+  }
+
+  private CampaignResult buildPlannedResult() {
+    CampaignBuilder builder =
+        new CampaignBuilder(
+            new CampaignInfo("planned", Instant.EPOCH.toString(), plan.answerSettings()));
+    for (CampaignTrial trial : plan.trials()) {
+      builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
+    }
+    return builder.build();
   }
 
   /** Sizes the machines for the shape that takes the most time in total. */

@@ -10,6 +10,7 @@ import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.settings.AnswerSettings;
 import org.lossmeter.settings.CampaignSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PlannedTrial;
@@ -19,7 +20,8 @@ import org.lossmeter.settings.TrialSettings;
  * The trials of a campaign, in the order in which they start: every profile and fault once before
  * any of them repeats, so that a campaign that is cut short has evidence for every row.
  */
-public record CampaignPlan(List<CampaignTrial> trials, int maxReruns) {
+public record CampaignPlan(
+    List<CampaignTrial> trials, int maxReruns, AnswerSettings answerSettings) {
   private static final int MAX_NAME_LENGTH = 60;
 
   private record RowKey(String profile, TrialSettings unseededSettings) {}
@@ -45,7 +47,7 @@ public record CampaignPlan(List<CampaignTrial> trials, int maxReruns) {
                 load.autoRate() ? load.rate() : null));
       }
     }
-    return new CampaignPlan(trials, campaign.maxReruns());
+    return new CampaignPlan(trials, campaign.maxReruns(), campaign.answerSettings());
   }
 
   /** Identifies the trials and the build. Only a campaign with the same digest can be resumed. */

@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.report.CampaignBuilder;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.settings.AnswerSettings;
 
 /**
  * Derives which trials still need an attempt from the attempts that have started and finished. A
@@ -47,11 +49,13 @@ final class TrialQueue {
   private final MeasuredRates rates = new MeasuredRates();
   private final KnownFindings findings = new KnownFindings();
   private final int maxReruns;
+  private final AnswerSettings answerSettings;
   private List<Endpoint> unlistedAgents = List.of();
 
   TrialQueue(CampaignPlan plan) {
     plan.trials().forEach(trial -> entries.put(trial.id(), new Entry(trial)));
     this.maxReruns = plan.maxReruns();
+    this.answerSettings = plan.answerSettings();
   }
 
   CampaignTrial getTrial(String trialId) {
@@ -162,7 +166,11 @@ final class TrialQueue {
 
   private CampaignResult summarizeEntries(CampaignIdentity identity, Predicate<Entry> pending) {
     CampaignBuilder builder =
-        new CampaignBuilder(identity.campaignId(), Instant.parse(identity.startedAt()));
+        new CampaignBuilder(
+            new CampaignInfo(
+                identity.campaignId(),
+                Instant.parse(identity.startedAt()).toString(),
+                answerSettings));
     for (Entry entry : entries.values()) {
       CampaignTrial trial = entry.trial;
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());

@@ -19,13 +19,6 @@ public record FaultLabels(Map<String, JsonNode> settingsByDigest) {
   /** The settings that say what a fault does, and not when or how often. */
   private static final List<String> ACTION_KEYS = List.of("direction", "duration", STEPS_KEY);
 
-  /** Returns a value that is equal for rows whose faults do the same. */
-  public List<?> identifyFault(CampaignRow row) {
-    Map<String, String> values = readValues(row);
-    values.keySet().retainAll(ACTION_KEYS);
-    return List.of(row.fault(), values);
-  }
-
   /** Sets {@link CampaignRow#faultLabel} in the rows of {@code profiles}. */
   public List<ProfileSummary> addLabels(List<ProfileSummary> profiles) {
     Map<String, String> labelsByDigest = new HashMap<>();
@@ -37,15 +30,10 @@ public record FaultLabels(Map<String, JsonNode> settingsByDigest) {
     return profiles.stream()
         .map(
             profile ->
-                ProfileSummary.of(
+                profile.withRows(
                     profile.rows().stream()
                         .map(row -> row.withFaultLabel(labelsByDigest.get(row.settingsDigest())))
-                        .toList(),
-                    profile.planIndex(),
-                    profile.servers(),
-                    profile.trials(),
-                    profile.totals(),
-                    profile.findings()))
+                        .toList()))
         .toList();
   }
 

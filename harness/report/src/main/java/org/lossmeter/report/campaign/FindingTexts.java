@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.FindingText;
+import org.lossmeter.report.view.ObstacleText;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
@@ -39,7 +40,7 @@ public final class FindingTexts {
       for (ProfileFinding finding : view.getProfile().findings()) {
         Verdict verdict =
             finding.kind() == ProfileFinding.Kind.LOSS ? Verdict.LOSS : Verdict.INCONCLUSIVE;
-        describeFinding(view.getProfile(), finding)
+        describeFinding(view, finding)
             .forEach(
                 text ->
                     texts.add(
@@ -50,7 +51,8 @@ public final class FindingTexts {
     return texts;
   }
 
-  private static Stream<String> describeFinding(ProfileSummary profile, ProfileFinding finding) {
+  private static Stream<String> describeFinding(ProfileView view, ProfileFinding finding) {
+    ProfileSummary profile = view.getProfile();
     return switch (finding.kind()) {
       case LOSS ->
           profile.rows().stream()
@@ -85,6 +87,11 @@ public final class FindingTexts {
               "the control never lost a write, so it does not show that its faults can cause loss");
       case NOTHING_PLANTED ->
           Stream.of("no valid attempt planted a loss, so the count is not calibrated");
+      case ASYNC_REPLICATION ->
+          Stream.of(
+              "its primary waits for no replica, so it can never get a yes; if it is a control, give it expect: loss");
+      case COMMIT_OVERRIDE -> Stream.of(new ObstacleText(view).describeOverrides());
+      case MATCHING_FINDING -> Stream.of(new ObstacleText(view).describeBlockers());
     };
   }
 

@@ -2,7 +2,6 @@ package org.lossmeter.report.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,12 +11,10 @@ import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.lossmeter.common.Durations;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.result.CampaignRow;
-import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.topology.ManagerType;
 
 /** Operations on settings as recorded in JSON, which also work for recordings of other builds. */
@@ -46,10 +43,6 @@ public final class RecordedSettings {
       Pattern.compile(
           "failover\\.(promotion|apply_backlog|require_quorum|restart_as_primary|toggle_semi_sync)");
 
-  /** The managers that have no file from which {@code failover.detection_timeout} is read. */
-  private static final Set<String> MANAGERS_WITHOUT_FILES =
-      Set.of(ManagerType.BUILTIN.name(), ManagerType.EXTERNAL.name());
-
   private RecordedSettings() {}
 
   /** Returns the digest under which attempts are pooled: that of all settings except the seed. */
@@ -59,75 +52,6 @@ public final class RecordedSettings {
 
   public static JsonNode removeSeed(JsonNode settings) {
     return removeProperty(settings, "seed");
-  }
-
-  /** Returns the digest that the fault {@code none} shares with the other faults of its profile. */
-  public static String computePlanDigest(JsonNode settings) {
-    JsonNode copy = settings.deepCopy();
-    if (copy.path("failover") instanceof ObjectNode failover
-        && failover.hasNonNull("settle_time")
-        && failover.hasNonNull("detection_timeout")) {
-      Duration settleTime =
-          FailoverSettings.raiseSettleTime(
-              Durations.parse(failover.path("settle_time").asText()),
-              Durations.parse(failover.path("detection_timeout").asText()));
-      failover.put("settle_time", Durations.format(settleTime));
-    }
-    return computeDigestWithoutFault(copy);
-  }
-
-  /**
-   * Like {@link #computePlanDigest}, without what the planning observed on the servers and the
-   * defaults that follow from it. Those depend on {@code fault.count} or on the primary if the
-   * nodes differ, and are stale if the servers change during the campaign.
-   */
-  public static String computeStatedPlanDigest(JsonNode settings) {
-    JsonNode copy = settings.deepCopy();
-    if (!(copy instanceof ObjectNode stated && copy.path("database") instanceof ObjectNode database)
-        || !hasInspectedServers(database)) {
-      return computePlanDigest(settings);
-    }
-    database.remove(List.of("sizes", "unread_files"));
-    if (settings.at("/replication/requested") instanceof ObjectNode requested) {
-      stated.set("replication", requested.deepCopy());
-    }
-    if (hasUserServers(database) && stated.path("replication") instanceof ObjectNode replication) {
-      // These values can only repeat what the servers do. A client may decide the mode.
-      replication.remove(List.of("ack_point", "fallback_timeout"));
-    }
-    if (stated.path("load") instanceof ObjectNode load) {
-      load.remove(List.of("writes_per_commit", "client_skew"));
-    }
-    if (database.hasNonNull("configuration")
-        && stated.path("failover") instanceof ObjectNode failover
-        && !MANAGERS_WITHOUT_FILES.contains(failover.path("manager").asText())) {
-      failover.remove(List.of("detection_timeout", "deadline", "settle_time"));
-    }
-    return computePlanDigest(stated);
-  }
-
-  /**
-   * Returns the {@link #computeStatedPlanDigest} of {@code settings}, and that of settings which
-   * state the replication that the servers already perform.
-   */
-  public static List<String> listStatedPlanDigests(JsonNode settings) {
-    JsonNode restated = settings.deepCopy();
-    if (restated.path("replication") instanceof ObjectNode replication) {
-      replication.remove("requested");
-    }
-    return List.of(computeStatedPlanDigest(settings), computeStatedPlanDigest(restated));
-  }
-
-  private static boolean hasInspectedServers(JsonNode database) {
-    return hasUserServers(database) || !database.path("settings").isEmpty();
-  }
-
-  private static boolean hasUserServers(JsonNode database) {
-    return database.hasNonNull("configuration") || database.hasNonNull("cluster");
-  }
-
-  public static String computeDigestWithoutFault(JsonNode settings) {
-    return computeDigest(removeProperty(settings, "fault"));
   }
 
   /** Returns an empty object if {@code settingsByDigest} lacks the settings of {@code row}. */

@@ -4,6 +4,7 @@ import static org.lossmeter.common.Numbers.formatCount;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
@@ -29,6 +30,9 @@ public final class Warnings {
               + String.join(", ", unknownSettings)
               + ", so it is not pooled with other campaigns");
     }
+    for (MissingInput input : view.getServers().missingInputs()) {
+      warnings.add("a yes needs a capture, or your statement in " + input.setting());
+    }
     int repeatCount = profile.rows().stream().mapToInt(CampaignRow::repeatedSeeds).sum();
     if (repeatCount > 0) {
       warnings.add(
@@ -51,6 +55,9 @@ public final class Warnings {
                       shortfalls.stream().mapToLong(AttemptEvidence::scheduledWrites).sum(),
                       "scheduled write")));
     }
-    return warnings.stream().map(text -> "Profile " + view.getName() + ": " + text + ".").toList();
+    return warnings.stream()
+        .distinct()
+        .map(text -> "Profile " + view.getName() + ": " + text + ".")
+        .toList();
   }
 }

@@ -2,7 +2,6 @@ package org.lossmeter.report.format;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -18,6 +17,7 @@ import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
+import org.lossmeter.result.Forecast;
 
 /** A campaign's rows as CSV. A row without evidence has empty cells, not zeros. */
 public final class CsvReport {
@@ -79,7 +79,9 @@ public final class CsvReport {
         new Column("inconclusive_attempts", row -> row.totals().inconclusiveAttempts()),
         new Column("loss_probability_bound", CampaignRow::lossProbabilityBound),
         new Column("target_bound", (view, row) -> view.getTargetBound()),
-        new Column("failovers_needed", (view, row) -> view.getForecast().countRoundsNeeded(row)),
+        new Column(
+            "failovers_needed",
+            (view, row) -> view.findNeed(row).map(Forecast.Row::roundCount).orElse(null)),
         createTextColumn("settings_digest", CampaignRow::settingsDigest),
         createTextColumn("build_version", CampaignRow::buildVersion),
         new Column("answer", (view, row) -> view.findAnswer().map(Answer::getLabel).orElse(null)),
@@ -103,10 +105,7 @@ public final class CsvReport {
         new Column(
             "round_loss",
             row -> row.totals().roundLoss() == null ? null : row.totals().roundLoss().lower()),
-        new Column(
-            "control_proof",
-            row ->
-                Objects.requireNonNull(result.controlProofs().get(row.formatFault())).getLabel()),
+        new Column("control_proof", row -> row.controlProof().getLabel()),
         createTimingColumn(
             "downtime_p50_millis", Timings::writeDowntimeMillis, Timings.Distribution::p50),
         createTimingColumn(
@@ -126,7 +125,11 @@ public final class CsvReport {
         createTimingColumn(
             "total_downtime_max_millis", Timings::totalDowntimeMillis, Timings.Distribution::max),
         new Column("unresolved_rounds", row -> row.totals().unresolvedRounds()),
-        new Column("uncovered_rounds", row -> row.totals().uncoveredRounds()));
+        new Column("uncovered_rounds", row -> row.totals().uncoveredRounds()),
+        new Column("correlation", (view, row) -> view.getProfile().correlation()),
+        new Column(
+            "trials_needed",
+            (view, row) -> view.findNeed(row).map(Forecast.Row::trialCount).orElse(null)));
   }
 
   private static Column createTextColumn(String title, Function<CampaignRow, String> accessor) {

@@ -13,6 +13,7 @@ import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.CampaignRules;
@@ -20,19 +21,24 @@ import org.lossmeter.rules.campaign.CampaignRules;
 /**
  * A campaign as JUnit XML: a test case for each profile's answer, one for the verdict, and one per
  * planned trial. Loss is a failure and missing evidence is an error; a control's loss passes. An
- * answer passes only if it is yes, and is skipped if it is not yet.
+ * answer passes only if it is yes, fails if a yes is ruled out, and is otherwise skipped.
  */
 public final class JUnitReport {
   private enum Status {
-    PASSED("system-out"),
-    SKIPPED("skipped"),
-    FAILURE("failure"),
-    ERROR("error");
+    PASSED("system-out", ""),
+    SKIPPED("skipped", ""),
+    FAILURE("failure", Verdict.LOSS.getLabel()),
+    RULED_OUT("failure", Verdict.INCONCLUSIVE.getLabel()),
+    ERROR("error", Verdict.INCONCLUSIVE.getLabel());
 
     final String elementName;
 
-    Status(String elementName) {
+    /** Empty if the element has no such attribute. */
+    final String type;
+
+    Status(String elementName, String type) {
       this.elementName = elementName;
+      this.type = type;
     }
   }
 
@@ -50,7 +56,7 @@ public final class JUnitReport {
                       new TestCase(
                           "answer",
                           view.getName(),
-                          toStatus(answer),
+                          toStatus(view.getAssessment()),
                           view.describeAnswer() + " Tested: " + view.describeTested() + ".")));
     }
     StringJoiner conclusion = new StringJoiner(" ").add(result.headline());
@@ -66,7 +72,7 @@ public final class JUnitReport {
               result.campaigns().size() > 1
                   ? trial.trialId() + " of " + trial.campaignId()
                   : trial.trialId(),
-              toStatus(CampaignRules.decideTrialVerdict(trial)),
+              toStatus(trial, result.verdict()),
               describeAttempts(trial)));
     }
     StringWriter text = new StringWriter();
@@ -105,9 +111,8 @@ public final class JUnitReport {
     xml.writeAttribute("name", Phrases.replaceUnprintable(testCase.name()));
     Status status = testCase.status();
     xml.writeStartElement(status.elementName);
-    if (status == Status.FAILURE || status == Status.ERROR) {
-      xml.writeAttribute(
-          "type", (status == Status.FAILURE ? Verdict.LOSS : Verdict.INCONCLUSIVE).getLabel());
+    if (!status.type.isEmpty()) {
+      xml.writeAttribute("type", status.type);
     }
     if (status != Status.PASSED) {
       xml.writeAttribute("message", message);
@@ -119,7 +124,9 @@ public final class JUnitReport {
 
   private static String countTestCases(List<TestCase> testCases, Status status) {
     return Long.toString(
-        testCases.stream().filter(testCase -> testCase.status() == status).count());
+        testCases.stream()
+            .filter(testCase -> testCase.status().elementName.equals(status.elementName))
+            .count());
   }
 
   private static Status toStatus(Verdict verdict) {
@@ -130,12 +137,17 @@ public final class JUnitReport {
     };
   }
 
-  private static Status toStatus(Answer answer) {
-    return switch (answer) {
-      case YES -> Status.PASSED;
-      case NOT_YET -> Status.SKIPPED;
-      case NO -> Status.FAILURE;
-    };
+  private static Status toStatus(ProfileAssessment profile) {
+    if (profile.answer() == Answer.NOT_YET) {
+      return profile.isYesRuledOut() ? Status.RULED_OUT : Status.SKIPPED;
+    }
+    return profile.answer() == Answer.YES ? Status.PASSED : Status.FAILURE;
+  }
+
+  /** An inconclusive trial of an earlier format does not count in a pool that is zero loss. */
+  private static Status toStatus(TrialSummary trial, Verdict campaignVerdict) {
+    Status status = toStatus(CampaignRules.decideTrialVerdict(trial));
+    return status == Status.ERROR && campaignVerdict == Verdict.ZERO_LOSS ? Status.SKIPPED : status;
   }
 
   private static String describeAttempts(TrialSummary trial) {

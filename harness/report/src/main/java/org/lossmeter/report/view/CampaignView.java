@@ -15,6 +15,7 @@ import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.FindingText;
+import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -141,7 +142,8 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
                 view ->
                     new AnswerText(view)
                         .createBlock(
-                            createCauses(view).summarizeCauses(), report.result().controlProofs()))
+                            createCauses(view).summarizeCauses(),
+                            AnswerCard.of(view, report.result().changes())))
             .toList();
     return answers.isEmpty()
         ? List.of(Block.ofLines("", List.of("Not from this campaign: no profile is under test.")))
@@ -170,8 +172,17 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
                     .map(FindingText::message)
                     .toList()),
             Block.ofLines("Warnings", result.warnings()),
-            Block.ofLines("Since the previous campaign", report.changes())),
+            Block.ofLines("Other changes since the previous campaign", describeOtherChanges())),
         List.of());
+  }
+
+  /** Describes the changes of the profiles that have no answer card. */
+  private List<String> describeOtherChanges() {
+    List<String> answered = report.result().profiles().stream().map(ProfileAnswer::name).toList();
+    return report.result().changes().stream()
+        .filter(change -> !answered.contains(change.profile()))
+        .map(change -> "Profile " + change.profile() + ": " + change.description())
+        .toList();
   }
 
   private ProfileCauses createCauses(ProfileView view) {

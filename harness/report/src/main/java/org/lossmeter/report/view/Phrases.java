@@ -10,10 +10,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.result.CalibrationOutcome;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
@@ -145,6 +147,29 @@ public final class Phrases {
 
   public static String formatMillis(long millis) {
     return Numbers.formatMicros(1000 * millis);
+  }
+
+  /** Formats {@code value} without an exponent or trailing zeros. */
+  public static String formatDecimal(double value) {
+    return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+  }
+
+  static String formatProfile(String name, @Nullable Integer variant) {
+    return variant == null ? name : name + " (variant " + variant + ")";
+  }
+
+  /** Returns what the clients do, as a clause without a subject. */
+  public static String describeContract(CommitContract contract) {
+    return "%stake %s as the ack, %s a commit that times out, and %s"
+        .formatted(
+            contract.commitLevel() == null ? "" : "commit with " + contract.commitLevel() + ", ",
+            contract.confirmation() == null
+                ? "the write's own reply"
+                : "the reply to " + contract.confirmation(),
+            contract.cancelsOnTimeout() ? "cancel" : "do not cancel",
+            contract.retryCount() == 0
+                ? "never retry"
+                : "retry up to " + Numbers.formatCount(contract.retryCount(), "time"));
   }
 
   public static String describeFault(CampaignRow row) {

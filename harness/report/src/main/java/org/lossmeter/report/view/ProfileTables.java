@@ -4,13 +4,12 @@ import static org.lossmeter.common.Numbers.formatCount;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.Numbers;
 import org.lossmeter.report.view.Timings.Distribution;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Counts;
+import org.lossmeter.result.Forecast;
 
 /** A profile's tables by fault, which the text, Markdown and HTML reports share. */
 final class ProfileTables {
@@ -31,8 +30,9 @@ final class ProfileTables {
   static final List<String> EVIDENCE_NOTES =
       List.of(
           "Unresolved rounds: the database may have hidden a loss, which rules out a yes. Uncovered rounds: a harness failure left writes unverified. The risk counts both as losses; other inconclusive rounds cannot hide one, and leave the sample.",
-          "The risk per failover leaves out recoveries. The rounds of a trial share its processes, so the risk per trial is given too.",
-          "Needed: further rounds without loss that bring the risk per round to the target.");
+          "The risk per failover leaves out recoveries. The risks per round and per failover allow for the stated correlation between the rounds of one trial. The risk per trial holds at any correlation.",
+          "Needed: further trials like those so far, and their rounds, that bring the risk to the target if all are clean. Short trials need fewer rounds than long ones.",
+          "Proof: whether any profile lost writes under the fault on the same type of database. A yes needs that, unless accept_unproven waives it.");
 
   private ProfileTables() {}
 
@@ -73,13 +73,21 @@ final class ProfileTables {
         .addNumbers("Risk per round", row -> formatBound(row.lossProbabilityBound()))
         .addNumbers("Risk per failover", row -> formatBound(row.failoverLossProbabilityBound()))
         .addNumbers("Risk per trial", row -> formatBound(row.trialLossProbabilityBound()))
-        .addNumbers(
-            "Needed",
-            row ->
-                Optional.ofNullable(view.getForecast().countRoundsNeeded(row))
-                    .map(Numbers::formatCount)
-                    .orElse(Table.NO_VALUE))
+        .addNumbers("Trials needed", row -> formatNeed(view, row, Forecast.Row::trialCount))
+        .addNumbers("Rounds needed", row -> formatNeed(view, row, Forecast.Row::roundCount))
+        .addText("Proof", ProfileTables::describeProof)
         .build();
+  }
+
+  private static String formatNeed(
+      ProfileView view, CampaignRow row, ToLongFunction<Forecast.Row> accessor) {
+    return view.findNeed(row)
+        .map(need -> formatCount(accessor.applyAsLong(need)))
+        .orElse(Table.NO_VALUE);
+  }
+
+  private static String describeProof(CampaignRow row) {
+    return row.unprovenAccepted() ? "waived" : row.controlProof().getLabel().replace('_', ' ');
   }
 
   static Table tabulateTimings(ProfileView view) {

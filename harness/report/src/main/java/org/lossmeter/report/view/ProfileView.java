@@ -2,85 +2,64 @@ package org.lossmeter.report.view;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
-import org.lossmeter.report.campaign.EvidenceForecast;
 import org.lossmeter.report.campaign.FaultLabels;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignAssessment;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignScope;
+import org.lossmeter.result.Forecast;
 import org.lossmeter.result.ObservedSetup;
+import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
-import org.lossmeter.rules.campaign.AnswerRules;
 import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.rules.campaign.Pooling;
+import org.lossmeter.rules.campaign.CampaignInput;
 import org.lossmeter.rules.campaign.RowPartRules;
-import org.lossmeter.settings.ReplicationMode;
 
 /** The wording of one profile's result, which all formats share. It decides nothing. */
 public final class ProfileView {
+  private final ProfileAssessment assessment;
   private final ProfileSummary profile;
-  private final AnswerRules rules;
+  private final CampaignInput input;
   private final JsonNode settings;
   private final @Nullable Answer answer;
 
-  private ProfileView(ProfileSummary profile, AnswerRules rules, JsonNode settings) {
-    this.profile = profile;
-    this.rules = rules;
-    this.settings = settings;
-    this.answer = profile.isUnderTest() ? rules.decideAnswer(profile) : null;
+  /** {@code labeled} is the profile of {@code assessment} with its faults' labels. */
+  private ProfileView(ProfileAssessment assessment, ProfileSummary labeled, CampaignInput input) {
+    this.assessment = assessment;
+    this.profile = labeled;
+    this.input = input;
+    this.settings = RecordedSettings.findSettings(labeled.rows().get(0), input.settingsByDigest());
+    this.answer = assessment.answer();
   }
 
-  /** Pools {@code trials} into profiles. */
-  public static List<ProfileView> createViews(
-      List<TrialSummary> trials, Map<String, JsonNode> settingsByDigest, double targetBound) {
-    Map<String, String> sharedSettings = new HashMap<>();
-    Map<String, List<String>> statedSettings = new HashMap<>();
-    settingsByDigest.forEach(
-        (digest, settings) -> {
-          sharedSettings.put(digest, RecordedSettings.computePlanDigest(settings));
-          statedSettings.put(digest, RecordedSettings.listStatedPlanDigests(settings));
-        });
-    List<ProfileSummary> profiles =
-        new FaultLabels(settingsByDigest)
-            .addLabels(
-                Pooling.groupProfiles(
-                    trials,
-                    digest -> sharedSettings.getOrDefault(digest, digest),
-                    digest -> statedSettings.getOrDefault(digest, List.of(digest))));
-    AnswerRules rules =
-        new AnswerRules(
-            profiles,
-            targetBound,
-            settingsByDigest.entrySet().stream()
-                .filter(
-                    entry ->
-                        entry
-                            .getValue()
-                            .at("/replication/mode")
-                            .asText()
-                            .equals(ReplicationMode.ASYNC.getLabel()))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet()));
-    return profiles.stream()
-        .map(
-            profile ->
-                new ProfileView(
-                    profile,
-                    rules,
-                    RecordedSettings.findSettings(profile.rows().get(0), settingsByDigest)))
+  /** {@code campaign} is the checker's result for {@code input}. */
+  public static List<ProfileView> createViews(CampaignInput input, CampaignAssessment campaign) {
+    List<ProfileSummary> labeled =
+        new FaultLabels(input.settingsByDigest())
+            .addLabels(campaign.profiles().stream().map(ProfileAssessment::profile).toList());
+    return IntStream.range(0, labeled.size())
+        .mapToObj(
+            index -> new ProfileView(campaign.profiles().get(index), labeled.get(index), input))
         .toList();
+  }
+
+  public ProfileAssessment getAssessment() {
+    return assessment;
   }
 
   public ProfileSummary getProfile() {
@@ -94,9 +73,7 @@ public final class ProfileView {
 
   /** Returns the profile's name, with its variant number if it has one. */
   public String getName() {
-    return profile.variant() == null
-        ? profile.name()
-        : profile.name() + " (variant " + profile.variant() + ")";
+    return Phrases.formatProfile(profile.name(), profile.variant());
   }
 
   public ServerSummary getServers() {
@@ -104,15 +81,51 @@ public final class ProfileView {
   }
 
   public double getTargetBound() {
-    return rules.targetBound();
+    return input.targetBound();
   }
 
-  public EvidenceForecast getForecast() {
-    return new EvidenceForecast(rules, profile);
+  CampaignScope getScope() {
+    return input.scope();
+  }
+
+  /** Returns the IDs of all campaigns of the pool, oldest first. */
+  List<String> listCampaignIds() {
+    return input.assumptions().stream().map(CampaignInput.Assumptions::campaignId).toList();
+  }
+
+  /** Returns the labels of the rows that meet {@code condition}. */
+  List<String> listFaults(Predicate<CampaignRow> condition) {
+    return profile.rows().stream()
+        .filter(condition)
+        .map(CampaignRow::formatFault)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns empty unless every fault has a bound. */
+  public Optional<Double> findHighestBound(Function<CampaignRow, @Nullable Double> accessor) {
+    double highest = 0;
+    for (CampaignRow row : profile.rows()) {
+      Double bound = accessor.apply(row);
+      if (bound == null) {
+        return Optional.empty();
+      }
+      highest = Math.max(highest, bound);
+    }
+    return Optional.of(highest);
+  }
+
+  Optional<Forecast> findForecast() {
+    return Optional.ofNullable(assessment.forecast());
+  }
+
+  /** Returns the further clean evidence that {@code row} needs; empty if none gives a yes. */
+  public Optional<Forecast.Row> findNeed(CampaignRow row) {
+    return findForecast().map(forecast -> forecast.rows().get(profile.rows().indexOf(row)));
   }
 
   public @Nullable Long countNightsNeeded() {
-    return answer == Answer.NOT_YET ? getForecast().countNightsNeeded() : null;
+    return answer == Answer.NOT_YET ? findForecast().map(Forecast::nightCount).orElse(null) : null;
   }
 
   /** Returns yes, not yet or no, or else the purpose of a profile that is not under test. */

@@ -15,18 +15,18 @@ import org.lossmeter.coordinator.campaign.CampaignTrial;
 import org.lossmeter.coordinator.campaign.SequentialScheduler;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
-import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.Expectation;
-import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
-import org.lossmeter.rules.campaign.AnswerRules;
+import org.lossmeter.settings.AnswerSettings;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.kernel.Simulator;
 
@@ -86,11 +86,19 @@ final class CampaignSimulation {
                         null))
             .toList();
     CampaignResult result =
-        SequentialScheduler.runCampaign(new CampaignPlan(trials, MAX_RERUNS), this::runAttempt);
-    List<ProfileSummary> profiles =
-        result.describeProfiles().stream().map(ProfileView::getProfile).toList();
+        SequentialScheduler.runCampaign(
+            new CampaignPlan(
+                trials,
+                MAX_RERUNS,
+                new AnswerSettings(
+                    AnswerSettings.DEFAULT.correlation(),
+                    List.of(scenario.settings().fault().type()))),
+            this::runAttempt);
+    CampaignPool pool = new CampaignPool(directory);
+    pool.addCampaign(directory, result);
+    List<ProfileAnswer> profiles = pool.buildReport(TARGET_BOUND).result().profiles();
     assertThat(profiles).hasSize(1);
-    Answer answer = new AnswerRules(profiles, TARGET_BOUND).decideAnswer(profiles.get(0));
+    Answer answer = profiles.get(0).answer();
     checkAnswer(result, answer);
     return new Summary(answer, attempts.size());
   }

@@ -35,6 +35,7 @@ final class CampaignFixture implements AutoCloseable {
         repeats: %s
         max_reruns: %s
         faults: [kill-9]
+        accept_unproven: [kill-9]
         settings:
           load: {%s}
         profiles:

@@ -52,6 +52,8 @@ class LostMachineTest {
         directory.resolve("campaign.yaml"),
         """
         faults: [{type: kill-9, varied: false, count: 4}]
+        correlation: 0
+        accept_unproven: [kill-9]
         placement: compact
         settings:
           load: {clients: 8, rate: 500, duration: 10s}

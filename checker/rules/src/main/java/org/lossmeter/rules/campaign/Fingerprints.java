@@ -1,0 +1,241 @@
+package org.lossmeter.rules.campaign;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.ReplicationObservation;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Fingerprint;
+import org.lossmeter.result.ObservedSetup;
+import org.lossmeter.result.ServerSummary;
+import org.lossmeter.result.TrialSummary;
+
+/**
+ * Creates and compares fingerprints. Two may match unless something that both know differs. What
+ * the user stated about servers that were observed never separates them.
+ */
+public final class Fingerprints {
+  private static final List<String> SYSTEM_KEYS =
+      List.of(
+          "/database/type",
+          "/database/nodes",
+          "/database/group_commit_interval",
+          "/failover/manager");
+
+  /** Only lossmeter's own failover manager obeys these. */
+  private static final List<String> OWN_MANAGER_KEYS =
+      List.of(
+          "/failover/promotion",
+          "/failover/apply_backlog",
+          "/failover/require_quorum",
+          "/failover/restart_as_primary");
+
+  private static final List<String> USER_SERVER_KEYS =
+      List.of("/database/configuration", "/database/cluster");
+
+  /** The prefix of the servers' settings that also depend on what the build overrides. */
+  private static final String CONFIGURATION_PREFIX = "configuration.";
+
+  private Fingerprints() {}
+
+  /** {@code settings} are the recorded settings of {@code trial}. */
+  public static Fingerprint ofAttempt(
+      TrialSummary trial, JsonNode settings, AttemptSummary attempt) {
+    return ofAttempt(trial, parseSettings(settings), attempt);
+  }
+
+  static Fingerprint ofAttempt(
+      TrialSummary trial, Fingerprint.Planned planned, AttemptSummary attempt) {
+    return createFingerprint(
+        trial.profile(),
+        Objects.requireNonNullElse(attempt.buildVersion(), trial.buildVersion()),
+        planned,
+        attempt.evidence().serversChanged() ? null : attempt.evidence().servers(),
+        List.of(attempt));
+  }
+
+  static Fingerprint ofVariant(Variant variant, Fingerprint.Planned planned) {
+    return createFingerprint(
+        variant.getName(),
+        variant.buildVersion(),
+        planned,
+        variant.servers(),
+        variant.listAttempts());
+  }
+
+  private static Fingerprint createFingerprint(
+      String profile,
+      String buildVersion,
+      Fingerprint.Planned planned,
+      @Nullable ServerSummary servers,
+      List<AttemptSummary> attempts) {
+    List<ReplicationObservation> replications =
+        attempts.stream()
+            .flatMap(attempt -> Stream.ofNullable(attempt.diagnosis().observedSetup()))
+            .map(ObservedSetup::replication)
+            .map(
+                observed ->
+                    new ReplicationObservation(
+                        observed.mode(),
+                        observed.waitCount(),
+                        observed.fallbackTimeout(),
+                        observed.ackPoint(),
+                        /* origin= */ null))
+            .distinct()
+            .toList();
+    boolean certain = servers != null && hasUniformNodes(servers) && replications.size() == 1;
+    return new Fingerprint(
+        profile, buildVersion, planned, servers, certain ? replications.get(0) : null);
+  }
+
+  private static boolean hasUniformNodes(ServerSummary servers) {
+    return Set.of(ConfigurationObservation.DIGEST_SETTING)
+        .containsAll(getDistributions(servers).keySet());
+  }
+
+  static Fingerprint.Planned parseSettings(JsonNode settings) {
+    boolean userServers = !selectValues(settings, USER_SERVER_KEYS).isEmpty();
+    String manager = settings.at("/failover/manager").asText();
+    Map<String, String> system = selectValues(settings, SYSTEM_KEYS);
+    if (manager.equals("builtin")) {
+      system.putAll(selectValues(settings, OWN_MANAGER_KEYS));
+      system.put(
+          "/failover/toggle_semi_sync", settings.at("/failover/toggle_semi_sync").asText("false"));
+    }
+    // Otherwise the timeout only describes the user's tool, or repeats its file.
+    if (manager.equals("builtin") || !(userServers || manager.equals("external"))) {
+      system.putAll(selectValues(settings, List.of("/failover/detection_timeout")));
+    }
+    Map<String, String> clients = selectValues(settings, List.of("/load/on_timeout"));
+    clients.put("/load/retries", settings.at("/load/retries").asText("0"));
+    Map<String, String> serverSettings = new TreeMap<>();
+    settings
+        .at("/database/settings")
+        .forEachEntry((name, value) -> serverSettings.put(name, value.asText()));
+    List<String> source = new ArrayList<>(selectValues(settings, USER_SERVER_KEYS).values());
+    source.add(serverSettings.toString());
+    source.add(settings.at("/replication/mode").asText());
+    return new Fingerprint.Planned(
+        system,
+        userServers ? null : serverSettings,
+        userServers ? List.of() : listReplications(settings.path("replication")),
+        clients,
+        String.join(", ", source));
+  }
+
+  private static List<String> listReplications(JsonNode replication) {
+    return Stream.of(replication, replication.path("requested"))
+        .filter(JsonNode::isObject)
+        .map(values -> values.<ObjectNode>deepCopy().without("requested").toString())
+        .toList();
+  }
+
+  private static Map<String, String> selectValues(JsonNode settings, List<String> pointers) {
+    return pointers.stream()
+        .filter(pointer -> settings.at(pointer).isValueNode() && !settings.at(pointer).isNull())
+        .collect(
+            Collectors.toMap(
+                pointer -> pointer,
+                pointer -> settings.at(pointer).asText(),
+                (first, second) -> first,
+                TreeMap::new));
+  }
+
+  /** Returns whether {@code first} and {@code second} may describe the same system. */
+  public static boolean mayMatch(Fingerprint first, Fingerprint second) {
+    if (!mayMatchPlans(first, second)) {
+      return false;
+    }
+    ServerSummary firstServers = first.servers();
+    ServerSummary secondServers = second.servers();
+    if (firstServers == null || secondServers == null) {
+      return first.profile().equals(second.profile())
+          || first.planned().source().equals(second.planned().source());
+    }
+    boolean contractsObserved =
+        !firstServers.commitContracts().isEmpty() && !secondServers.commitContracts().isEmpty();
+    return mayMatchServers(
+            firstServers, secondServers, first.buildVersion().equals(second.buildVersion()))
+        && (contractsObserved
+            ? firstServers.commitContracts().equals(secondServers.commitContracts())
+            : mayMatchClients(first, second));
+  }
+
+  private static boolean mayMatchPlans(Fingerprint first, Fingerprint second) {
+    Fingerprint.Planned firstPlan = first.planned();
+    Fingerprint.Planned secondPlan = second.planned();
+    if (!agreeOnSharedKeys(firstPlan.settings(), secondPlan.settings(), key -> true)) {
+      return false;
+    }
+    if (firstPlan.serverSettings() == null || secondPlan.serverSettings() == null) {
+      return true;
+    }
+    return selectUnreported(firstPlan.serverSettings(), first, second)
+            .equals(selectUnreported(secondPlan.serverSettings(), first, second))
+        && (firstPlan.replications().equals(secondPlan.replications())
+            || !Collections.disjoint(firstPlan.replications(), secondPlan.replications()));
+  }
+
+  /** Omits the stated server settings whose observed values both fingerprints have. */
+  private static Map<String, String> selectUnreported(
+      Map<String, String> stated, Fingerprint first, Fingerprint second) {
+    Map<String, String> unreported = new TreeMap<>(stated);
+    unreported.keySet().removeIf(name -> isReported(name, first) && isReported(name, second));
+    return unreported;
+  }
+
+  private static boolean isReported(String name, Fingerprint fingerprint) {
+    return fingerprint.servers() != null && fingerprint.servers().settings().containsKey(name);
+  }
+
+  private static boolean mayMatchServers(
+      ServerSummary first, ServerSummary second, boolean sameBuild) {
+    Map<String, List<String>> firstValues = listValues(first);
+    Map<String, List<String>> secondValues = listValues(second);
+    Predicate<String> comparable =
+        name ->
+            (sameBuild || !name.startsWith(CONFIGURATION_PREFIX))
+                && Stream.of(firstValues, secondValues)
+                    .flatMap(values -> values.getOrDefault(name, List.of()).stream())
+                    .noneMatch(ServerSummary.UNKNOWN_VALUE::equals);
+    return agreeOnSharedKeys(firstValues, secondValues, comparable)
+        && agreeOnSharedKeys(getDistributions(first), getDistributions(second), comparable);
+  }
+
+  /** Without a commit contract, the replication shows whether the clients waited for replicas. */
+  private static boolean mayMatchClients(Fingerprint first, Fingerprint second) {
+    return agreeOnSharedKeys(
+            first.planned().clientSettings(), second.planned().clientSettings(), key -> true)
+        && (first.replication() == null
+            || second.replication() == null
+            || first.replication().equals(second.replication()));
+  }
+
+  private static Map<String, List<String>> listValues(ServerSummary servers) {
+    Map<String, List<String>> values = new TreeMap<>(servers.settings());
+    values.put(ServerSummary.VERSION_KEY, servers.versions());
+    return values;
+  }
+
+  private static Map<String, String> getDistributions(ServerSummary servers) {
+    return Objects.requireNonNullElse(servers.distributions(), Map.of());
+  }
+
+  private static <V> boolean agreeOnSharedKeys(
+      Map<String, V> first, Map<String, V> second, Predicate<String> comparable) {
+    return first.keySet().stream()
+        .filter(comparable.and(second::containsKey))
+        .allMatch(key -> Objects.equals(first.get(key), second.get(key)));
+  }
+}

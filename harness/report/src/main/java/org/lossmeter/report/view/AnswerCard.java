@@ -1,0 +1,129 @@
+package org.lossmeter.report.view;
+
+import static org.lossmeter.common.Numbers.formatCount;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.lossmeter.recording.observation.CommitContract;
+import org.lossmeter.report.CampaignChange;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.CampaignScope;
+import org.lossmeter.result.CampaignTotals;
+import org.lossmeter.result.TrialSummary;
+
+/** The sentences that say what one profile's answer means and rests on, in every format. */
+public record AnswerCard(
+    String target,
+    String assumptions,
+    String commitContract,
+    String unresolvedRounds,
+    String campaigns,
+    String changes) {
+
+  /** {@code changes} are those of all profiles. */
+  public static AnswerCard of(ProfileView view, List<CampaignChange> changes) {
+    return new AnswerCard(
+        describeTarget(view),
+        describeAssumptions(view),
+        describeContracts(view.getServers().commitContracts()),
+        describeUnresolved(view),
+        describeScope(view),
+        describeChanges(view, changes));
+  }
+
+  List<Paragraph> listParagraphs() {
+    return List.of(
+        Paragraph.of("Target", target),
+        Paragraph.of("Assumptions", assumptions),
+        Paragraph.of("Clients", commitContract),
+        Paragraph.of("Unresolved rounds", unresolvedRounds),
+        Paragraph.of("Campaigns", campaigns),
+        Paragraph.of("Since the previous campaign", changes));
+  }
+
+  private static String describeTarget(ProfileView view) {
+    List<String> faults = view.listFaults(row -> !row.unplannedDatabaseFault());
+    return "A yes means that %s loses writes in at most %s of its rounds. That holds with 95%% confidence, however often you look and add campaigns."
+        .formatted(
+            (faults.size() == 1 ? "" : "each of ") + Phrases.describeFaults(faults),
+            Phrases.formatPercent(view.getTargetBound()));
+  }
+
+  private static String describeAssumptions(ProfileView view) {
+    List<String> accepted = view.listFaults(CampaignRow::unprovenAccepted);
+    return Phrases.joinSentences(
+        "Trials are independent, and the rounds of one trial are correlated by at most "
+            + Phrases.formatDecimal(view.getProfile().correlation())
+            + ".",
+        view.findHighestBound(CampaignRow::trialLossProbabilityBound)
+            .map(
+                bound ->
+                    "At any correlation, a whole trial's risk of losing a write is at most "
+                        + Phrases.formatPercent(bound)
+                        + ".")
+            .orElse(""),
+        accepted.isEmpty()
+            ? ""
+            : "The campaign accepts without proof that "
+                + String.join(", ", accepted)
+                + " can lose writes (accept_unproven).");
+  }
+
+  private static String describeContracts(List<CommitContract> contracts) {
+    return contracts.isEmpty()
+        ? "Their commit contract was not recorded."
+        : contracts.stream()
+            .map(Phrases::describeContract)
+            .collect(
+                Collectors.joining(
+                    "; on other nodes, they ",
+                    "They ",
+                    ". The answer holds for an application that does the same."));
+  }
+
+  private static String describeUnresolved(ProfileView view) {
+    CampaignTotals totals = view.getProfile().totals();
+    return Phrases.joinSentences(
+        totals.unresolvedRounds() == 0
+            ? "None."
+            : "%s under %s may have hidden a loss."
+                .formatted(
+                    formatCount(totals.unresolvedRounds(), "round"),
+                    String.join(", ", view.listFaults(row -> row.totals().unresolvedRounds() > 0))),
+        totals.uncoveredRounds() == 0
+            ? ""
+            : "A harness failure left writes unverified in "
+                + formatCount(totals.uncoveredRounds(), "round")
+                + ", which the risk counts as lost.",
+        totals.uncountedFaults() == 0
+            ? ""
+            : formatCount(totals.uncountedFaults(), "injected fault") + " went uncounted.");
+  }
+
+  private static String describeScope(ProfileView view) {
+    CampaignScope scope = view.getScope();
+    return Phrases.joinSentences(
+        "This report covers " + String.join(", ", scope.includedIds()) + ".",
+        scope.excludedIds().isEmpty()
+            ? ""
+            : "It excludes " + String.join(", ", scope.excludedIds()) + " at your request.",
+        TrialSummary.listCampaignIds(view.getProfile().trials()).containsAll(view.listCampaignIds())
+            ? ""
+            : view.getProfile().trials().stream()
+                .map(TrialSummary::campaignId)
+                .distinct()
+                .collect(Collectors.joining(", ", "The rounds of this answer are from ", ".")));
+  }
+
+  private static String describeChanges(ProfileView view, List<CampaignChange> changes) {
+    if (view.listCampaignIds().size() < 2) {
+      return "This report holds no earlier campaign to compare with.";
+    }
+    String text =
+        changes.stream()
+            .filter(change -> change.profile().equals(view.getProfile().name()))
+            .map(CampaignChange::description)
+            .collect(Collectors.joining(" "));
+    return text.isEmpty() ? "No change in build, settings or losses." : text;
+  }
+}

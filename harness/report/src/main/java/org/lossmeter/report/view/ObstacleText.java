@@ -1,0 +1,128 @@
+package org.lossmeter.report.view;
+
+import static org.lossmeter.common.Numbers.formatCount;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.result.AnswerObstacle;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.Forecast;
+import org.lossmeter.result.ProfileAssessment;
+import org.lossmeter.result.ProfileSummary;
+
+/** Words what stands between one profile and a yes. */
+public record ObstacleText(ProfileView view) {
+  /** Omits what further evidence would remove, if no further evidence can give a yes. */
+  String describeObstacles() {
+    ProfileAssessment assessment = view.getAssessment();
+    Forecast forecast = assessment.forecast();
+    return Phrases.joinSentences(
+        assessment.obstacles().stream()
+            .filter(
+                obstacle ->
+                    forecast != null || obstacle.getRemedy() != AnswerObstacle.Remedy.MORE_EVIDENCE)
+            .map(this::describeObstacle)
+            .distinct()
+            .toArray(String[]::new));
+  }
+
+  private String describeObstacle(AnswerObstacle obstacle) {
+    return switch (obstacle) {
+      case ASYNC_REPLICATION -> "Its primary waits for no replica, which rules out a yes.";
+      case COMMIT_OVERRIDE -> "A yes is ruled out, because " + describeOverrides() + ".";
+      case UNRESOLVED_ROUNDS, CALIBRATION_FAILED ->
+          "The findings rule out a yes, and further nights do not change that.";
+      case MATCHING_FINDING ->
+          "A yes is ruled out, because "
+              + describeBlockers()
+              + ". If you have repaired the servers since, in a way that their settings do not show, omit the earlier nights from the report.";
+      case LEGACY_FORMAT -> "Recordings of formats 1 to 7 never support a yes; run new trials.";
+      case UNKNOWN_SETTINGS ->
+          "The servers did not report "
+              + String.join(", ", view.getServers().listUnknownSettings())
+              + ", and a yes requires every setting to be known.";
+      case MISSING_INPUTS -> describeMissingInputs();
+      case SERVERS_NOT_OBSERVED -> "No attempt has observed its servers.";
+      case UNSEALED_CAMPAIGNS ->
+          "An unfinished attempt of %s may have found a loss, so a yes needs the campaign's end; continue a killed one with --resume and the build that ran it."
+              .formatted(String.join(", ", view.getScope().unsealedIds()));
+      case MISSING_CAMPAIGNS ->
+          "The agents know of %s, which may have found a loss; add it to the report, or name it in --exclude."
+              .formatted(String.join(", ", view.getScope().missingIds()));
+      case CONTROL_NOT_PASSED -> "A control or calibration has not passed; see the findings.";
+      case UNPROVEN_FAULTS ->
+          "No profile has shown that %s can lose writes on this type of database; add a control (expect: loss) that does, or list the fault in accept_unproven."
+              .formatted(String.join(", ", view.listFaults(CampaignRow::lacksRequiredProof)));
+      case BOUND_ABOVE_TARGET, TOO_FEW_FAILOVERS -> describeForecast();
+    };
+  }
+
+  /** Returns a clause. */
+  public String describeOverrides() {
+    return view.getServers().commitOverrides().stream()
+        .map(
+            override ->
+                "%s commits with %s = %s"
+                    .formatted(override.scope(), override.name(), override.value()))
+        .collect(Collectors.joining(", and ", "", ", which is weaker than what the load tests"));
+  }
+
+  /** Returns a clause. */
+  public String describeBlockers() {
+    ProfileSummary profile = view.getProfile();
+    return Stream.concat(
+            profile.blockingProfiles().stream()
+                .map(
+                    other ->
+                        "a loss or unresolved round of profile %s may have hit the same system"
+                            .formatted(Phrases.formatProfile(other.name(), other.variant()))),
+            profile.blockingLosses().stream()
+                .map(
+                    loss ->
+                        "campaign %s, which this report omits, %s with these settings"
+                            .formatted(
+                                loss.campaignId(),
+                                loss.lostCount() == 0
+                                    ? "kept acknowledged writes only in a log"
+                                    : "lost "
+                                        + formatCount(loss.lostCount(), "acknowledged write"))))
+        .collect(Collectors.joining(", and "));
+  }
+
+  private String describeMissingInputs() {
+    return view.getServers().missingInputs().stream()
+        .map(
+            input ->
+                input.description()
+                    + " A yes needs a capture, or your statement in "
+                    + input.setting()
+                    + ".")
+        .collect(Collectors.joining(" "));
+  }
+
+  private String describeForecast() {
+    Long nightCount = view.countNightsNeeded();
+    if (nightCount == null) {
+      List<String> faults = view.listFaults(row -> row.totals().countConclusive() == 0);
+      return faults.isEmpty()
+          ? "A yes needs failovers, and every conclusive round was a recovery."
+          : "A bound or forecast needs a conclusive round of " + String.join(", ", faults) + ".";
+    }
+    Forecast.Row need = view.findForecast().orElseThrow().sumRows();
+    return "A yes needs at most %s, which takes %s%s%s, or %s of this campaign%s."
+        .formatted(
+            Phrases.formatPercent(view.getTargetBound()),
+            formatCount(need.roundCount() - need.recoveryCount(), "more clean failover"),
+            need.recoveryCount() == 0
+                ? ""
+                : " and " + Phrases.describeSamples(0, need.recoveryCount()),
+            need.trialCount() == need.roundCount()
+                ? ""
+                : " in " + formatCount(need.trialCount(), "trial"),
+            formatCount(nightCount, "more night"),
+            view.getProfile().rows().stream().anyMatch(row -> row.repeatedSeeds() > 0)
+                ? " with new seeds"
+                : "");
+  }
+}
