@@ -31,5 +31,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-volume</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

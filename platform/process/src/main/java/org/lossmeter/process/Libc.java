@@ -1,6 +1,7 @@
 package org.lossmeter.process;
 
 import com.sun.jna.Native;
+import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public final class Libc {
     return result;
   }
 
+  /** Sends {@code signal} to one thread. The C library has no tgkill before version 2.30. */
+  public static int signalThread(long processId, long threadId, int signal) {
+    return syscall(Platform.isIntel() ? 234 : 131, processId, threadId, signal);
+  }
+
   public static native int open(String path, int flags);
 
   public static native int close(int descriptor);
@@ -61,6 +67,8 @@ public final class Libc {
   public static native int getegid();
 
   public static native int getpagesize();
+
+  private static native int syscall(long number, long first, long second, long third);
 
   private static native String strerror(int errorNumber);
 }

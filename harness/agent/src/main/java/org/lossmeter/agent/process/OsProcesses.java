@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Polling;
 import org.lossmeter.process.Commands;
+import org.lossmeter.process.Libc;
 import org.lossmeter.settings.Signal;
 
 /**
@@ -20,6 +21,9 @@ import org.lossmeter.settings.Signal;
  */
 public final class OsProcesses {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A process that has not stopped after this long gets a signal for each thread. */
+  private static final Duration THREAD_SIGNAL_DELAY = Duration.ofMillis(20);
 
   private OsProcesses() {}
 
@@ -34,7 +38,8 @@ public final class OsProcesses {
       case CONT -> runKillCommand(signal.name(), handles);
       case STOP -> {
         runKillCommand(signal.name(), handles);
-        if (!waitForThreads(handles, ProcessStat::isSuspended, STOP_TIMEOUT)) {
+        if (!waitForThreads(handles, ProcessStat::isSuspended, THREAD_SIGNAL_DELAY)
+            && !stopEachThread(handles)) {
           throw new IOException(
               "the processes "
                   + handles
@@ -43,6 +48,22 @@ public final class OsProcesses {
         }
       }
     }
+  }
+
+  /**
+   * The kernel may give a process's SIGSTOP to a thread that waits for its disk, and the other
+   * threads then go on running. Returns whether all have stopped.
+   */
+  private static boolean stopEachThread(List<ProcessHandle> handles) throws IOException {
+    for (ProcessHandle handle : handles) {
+      if (!ProcessStat.readThreads(handle).stream().allMatch(ProcessStat::isSuspended)) {
+        for (Path thread : ProcessStat.listThreadDirectories(handle)) {
+          Libc.signalThread(
+              handle.pid(), Long.parseLong(thread.getFileName().toString()), Libc.SIGSTOP);
+        }
+      }
+    }
+    return waitForThreads(handles, ProcessStat::isSuspended, STOP_TIMEOUT);
   }
 
   static void sendInterrupt(List<ProcessHandle> handles) throws IOException {

@@ -1,0 +1,52 @@
+package org.lossmeter.agent.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.storage.StorageControl;
+import org.lossmeter.volume.Volume;
+import org.lossmeter.volume.VolumeProbe;
+
+class OsProcessesTest {
+  private static final String SERVER_SCRIPT =
+      """
+      import os, sys, threading, time
+      threading.Thread(target=time.sleep, args=(300,)).start()
+      os.write(os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY | os.O_DSYNC), b"record")
+      """;
+
+  @Test
+  void stopReachesEveryThreadWhileTheMainThreadWaitsForItsDisk(@TempDir Path directory)
+      throws IOException {
+    assumeThatCode(() -> VolumeProbe.checkMachine(false)).doesNotThrowAnyException();
+    Path files = Files.createDirectory(directory.resolve("files"));
+    StorageControl faults = new StorageControl(directory);
+    faults.setStalled(true);
+    try (Volume volume =
+        Volume.mountDirectory(
+            files, files, new Volume.Controls(directory, directory, 1), UnaryOperator.identity())) {
+      List<String> command = List.of("python3", "-c", SERVER_SCRIPT, files + "/log");
+      Process server = new ProcessBuilder(volume.wrapCommand(command)).start();
+      try {
+        await().forever().until(() -> faults.getAffectedCount() > 0 || !server.isAlive());
+
+        OsProcesses.sendSignal(Signal.STOP, List.of(server.toHandle()));
+
+        assertThat(ProcessStat.readThreads(server.toHandle()))
+            .hasSize(2)
+            .anyMatch(ProcessStat::isStopped);
+      } finally {
+        server.destroyForcibly();
+      }
+    }
+  }
+}
