@@ -99,9 +99,9 @@ public enum ReasonDetail {
   UNORDERED_ACKS(
       Reason.UNREAD_PRIMARY,
       "%s lacked acks of an unobserved primary, which may have been its predecessor or its successor"),
-  LOST_WORKER_EVENTS(
+  POSSIBLE_RESTART(
       Reason.UNREAD_PRIMARY,
-      "%s may have lacked acks, according to worker events that were lost after the round"),
+      "%s answered no poll after a possible restart, and may have acknowledged writes whose origin is unknown"),
   CONCURRENT_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "%s restarted as a primary while its successor was promoted, and may have lacked its acks"),
@@ -110,7 +110,7 @@ public enum ReasonDetail {
       "%s stayed writable during a later election, and may have served as a new primary without a read"),
   UNOBSERVED_PRIMARY(
       Reason.UNREAD_PRIMARY,
-      "%s acknowledged writes, but was not observed as a primary during the fault"),
+      "%s acknowledged writes in a process or term that no poll observed as a primary"),
   HIDDEN_PRIMARY(
       Reason.UNREAD_PRIMARY,
       "another primary may have come and gone while no controller observed the cluster"),

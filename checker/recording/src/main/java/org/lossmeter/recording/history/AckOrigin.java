@@ -2,6 +2,7 @@ package org.lossmeter.recording.history;
 
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * The server that acknowledged a write, as the client's connection identified it.
@@ -12,6 +13,7 @@ import java.util.Objects;
  */
 public record AckOrigin(String node, String processIdentity, String term)
     implements Comparable<AckOrigin> {
+  private static final Pattern NUMERIC_TERM = Pattern.compile("[0-9]{1,18}");
   private static final Comparator<AckOrigin> ORDER =
       Comparator.comparing(AckOrigin::node)
           .thenComparing(AckOrigin::processIdentity)
@@ -25,7 +27,7 @@ public record AckOrigin(String node, String processIdentity, String term)
 
   /** Returns whether {@code term} is a number that a failover manager assigned. */
   public boolean hasNumericTerm() {
-    return !term.isEmpty() && term.chars().allMatch(Character::isDigit);
+    return NUMERIC_TERM.matcher(term).matches();
   }
 
   /** The order is lexicographic and makes output deterministic. It is not an order in time. */

@@ -22,30 +22,21 @@ public final class RoleIndex {
   public record Entry(
       RoleObservation role, boolean electing, @Nullable Long gapStartMillis, long earlierTerm) {}
 
-  /** The start of a {@code gap}, and the last reply of its node before it. */
-  private record PrimaryGap(RoleObservation gap, RoleObservation lastReply) {
-    boolean isContinuedBy(RoleObservation reply) {
-      return reply.role() == NodeRole.PRIMARY
-          && reply.term() == lastReply.term()
-          && reply.processIdentity().equals(lastReply.processIdentity());
-    }
-  }
-
   private final List<Entry> entries = new ArrayList<>();
   private final Timeline<Entry> timeline = new Timeline<>(entry -> entry.role().millis());
   private final Timeline<RoleObservation> changes = new Timeline<>(RoleObservation::millis);
   private final Timeline<RoleObservation> processChanges = new Timeline<>(RoleObservation::millis);
-  private final List<RoleObservation> gapsWithPrimaryExit = new ArrayList<>();
+
   private final Map<String, RoleObservation> latest = new TreeMap<>();
 
   /** {@code observations} is ordered by time. */
   public RoleIndex(List<RoleObservation> observations) {
     Map<String, RoleObservation> lastObserved = new TreeMap<>();
-    Map<String, PrimaryGap> gapsWithoutReply = new TreeMap<>();
+
     Long gapStartMillis = null;
     long highestTerm = 0;
     for (RoleObservation role : observations) {
-      RoleObservation replaced = latest.put(role.node(), role);
+      latest.put(role.node(), role);
       if (role.role() != NodeRole.UNOBSERVED) {
         RoleObservation previous = lastObserved.put(role.node(), role);
         if (previous != null && !previous.hasSameState(role)) {
@@ -53,17 +44,6 @@ public final class RoleIndex {
         }
         if (previous != null && !previous.processIdentity().equals(role.processIdentity())) {
           processChanges.add(role);
-          if (previous.role() == NodeRole.PRIMARY && !previous.equals(replaced)) {
-            gapsWithPrimaryExit.add(Objects.requireNonNull(replaced));
-            gapsWithoutReply.put(role.node(), new PrimaryGap(replaced, previous));
-          }
-        }
-      }
-      if (role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA) {
-        // A poll that timed out after a gap shows no exit if the next reply continues the tenure.
-        PrimaryGap pending = gapsWithoutReply.remove(role.node());
-        if (pending != null && pending.isContinuedBy(role)) {
-          gapsWithPrimaryExit.remove(gapsWithPrimaryExit.lastIndexOf(pending.gap()));
         }
       }
       boolean gap = latest.values().stream().anyMatch(last -> last.role() == NodeRole.UNOBSERVED);
@@ -94,16 +74,6 @@ public final class RoleIndex {
     return processChanges.listBetween(afterMillis, untilMillis).stream()
         .filter(change -> change.node().equals(node))
         .map(RoleObservation::role)
-        .toList();
-  }
-
-  /**
-   * Returns the start of each gap after which a primary's process did not answer the first poll,
-   * unless its next reply has the same role, term and process identity as before the gap.
-   */
-  public List<RoleObservation> listGapsWithPrimaryExit(long fromMillis, long untilMillis) {
-    return gapsWithPrimaryExit.stream()
-        .filter(gap -> gap.millis() >= fromMillis && gap.millis() < untilMillis)
         .toList();
   }
 

@@ -60,7 +60,8 @@ record FailoverRules(RoundRules round, RoleHistory history, Reasons reasons) {
 
   private void checkPromotion(ReadObservation read) {
     StepObservation reference = round.findFailoverStep().orElseThrow();
-    List<String> succession = history.listSuccession(reference.startMillis(), read.endMillis());
+    List<String> succession =
+        new PrimaryTimeline(history, reference.startMillis(), read.endMillis()).listSuccession();
     String node = read.node();
     boolean recovery = succession.indexOf(node) == 0;
     if (recovery && requiresFailover() && !hasSuccessorServed(succession, reference)) {

@@ -21,7 +21,6 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
@@ -68,13 +67,11 @@ public final class Rounds {
   final Disappearances disappearances;
   final List<Event> agentPauses;
 
-  /** The time until which the recording has every worker's events. */
-  final long eventsEndMillis;
+  final RoundOrigins origins;
 
   private final List<IdentitySet> roundEnds = new ArrayList<>();
   private final Map<String, Baseline> baselineByRead = new HashMap<>();
   private final Map<String, List<IdentitySet>> acksByNode = new HashMap<>();
-  private final Map<String, List<AckRun>> ackRunsByNode = new HashMap<>();
 
   public Rounds(Recording recording) {
     this.recording = recording;
@@ -88,15 +85,17 @@ public final class Rounds {
         recording.events().stream()
             .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))
             .toList();
-    eventsEndMillis =
-        recording.events().stream()
-            .filter(event -> event.kind().equals(EventKinds.EVENTS_MISSING))
-            .filter(event -> !ManagerFailureRule.isManagerGap(observations, event))
-            .mapToLong(event -> event.readNumber(Event.MILLIS, 0))
-            .reduce(Long.MAX_VALUE, Math::min);
     for (RoundObservation round : observations.rounds()) {
-      round.intermediateReads().forEach(read -> addRead(round, read, false));
-      roundEnds.add(round.read() == null ? new IdentitySet() : addRead(round, round.read(), true));
+      roundEnds.add(
+          Optional.ofNullable(round.read()).flatMap(this::findCut).orElseGet(IdentitySet::new));
+    }
+    origins =
+        new RoundOrigins(
+            recording.outcomes(), roundEnds.subList(0, Math.max(0, roundEnds.size() - 1)));
+    for (int number = 1; number <= roundEnds.size(); number++) {
+      RoundRules round = new RoundRules(this, number, observations.getRound(number));
+      round.observed().intermediateReads().forEach(read -> addRead(round, read, false));
+      Stream.ofNullable(round.observed().read()).forEach(read -> addRead(round, read, true));
     }
     disappearances =
         new Disappearances(
@@ -138,23 +137,14 @@ public final class Rounds {
     return acksByNode.computeIfAbsent(node, absent -> splitBySendingRound(acks)).get(number - 1);
   }
 
-  /** Omits the last round's acks after its own read, which may follow an unplanned failover. */
   IdentitySet getAcksUntilRead(int number, String node) {
-    IdentitySet acks = getAcks(number, node);
+    return selectWritesUntilRead(number, getAcks(number, node));
+  }
+
+  /** Omits the last round's writes after its own read, which may follow an unplanned failover. */
+  IdentitySet selectWritesUntilRead(int number, IdentitySet writes) {
     boolean hasLaterWrites = number == roundEnds.size() && !roundEnds.get(number - 1).isEmpty();
-    return hasLaterWrites ? acks.intersect(roundEnds.get(number - 1)) : acks;
-  }
-
-  boolean lacksWorkerEvents(int number) {
-    return eventsEndMillis < observations.getRound(number).findEndMillis();
-  }
-
-  List<AckRun> listAckRuns(String node) {
-    return ackRunsByNode.computeIfAbsent(
-        node,
-        absent ->
-            AckRun.listRuns(
-                recording.events(), node, new WorkerPauses(observations, recording.events())));
+    return hasLaterWrites ? writes.intersect(roundEnds.get(number - 1)) : writes;
   }
 
   LongStream countByRound(IdentitySet writes) {
@@ -198,48 +188,38 @@ public final class Rounds {
     }
   }
 
-  /** Returns the read's cut, which is empty if unknown. A read of unknown extent does not count. */
-  private IdentitySet addRead(RoundObservation round, ReadObservation read, boolean settled) {
-    String name = Objects.requireNonNullElse(read.name(), "");
-    IdentitySet cut = findCut(name).orElse(null);
+  /** A read of unknown extent does not count. */
+  private void addRead(RoundRules round, ReadObservation read, boolean settled) {
+    IdentitySet cut = findCut(read).orElse(null);
     if (cut == null) {
-      return new IdentitySet();
+      return;
     }
     Baseline baseline =
         read.since() == null
             ? new Baseline(new IdentitySet(), OptionalLong.of(0))
             : baselineByRead.get(read.since());
+    String name = Objects.requireNonNullElse(read.name(), "");
     ReadRows rows = recording.reads().get(name);
-    long faultMillis =
-        round.findFirstInjection().map(StepObservation::startMillis).orElse(read.startMillis());
-    int index = history.listSuccession(faultMillis, read.startMillis()).lastIndexOf(read.node());
-    int number = roundEnds.size() + 1;
-    RestartRules.Decision decision =
-        settled
-            ? RestartRules.Decision.COUNTED
-            : decideIntermediateRead(new RoundRules(this, number, round), read, faultMillis);
-    if (baseline != null
-        && rows != null
-        && decision != RestartRules.Decision.DISCARDED
-        && isLatestPrimary(read, faultMillis, index)) {
+    ReadRules rules = new ReadRules(round, read);
+    ReadRules.Decision decision = rules.decideRead(settled);
+    if (baseline != null && rows != null && decision != ReadRules.Decision.DISCARDED) {
       IdentitySet covered = cut.subtract(baseline.cut()).union(rows.missing());
       boolean verified =
           baseline.rowCount().isPresent()
               && baseline.rowCount().equals(addOlderRowCount(read, rows.missing()));
       IdentitySet undecided = new IdentitySet();
-      if (decision == RestartRules.Decision.UNDECIDED) {
+      if (decision == ReadRules.Decision.UNDECIDED) {
         IdentitySet acks = recording.outcomes().getIdentities(Outcome.ACKNOWLEDGED);
         undecided = covered.subtract(rows.state().valid()).intersect(acks);
         covered = covered.subtract(undecided);
       }
       IdentitySet unordered = new IdentitySet();
       if (!settled) {
-        unordered =
-            selectAcksOfUnobservedPrimaries(
-                covered.subtract(rows.state().valid()), new RoundRules(this, number, round), read);
+        unordered = rules.selectUnorderedAcks(covered.subtract(rows.state().valid()));
         covered = covered.subtract(unordered);
       }
-      reads.add(new Read(number, read, settled, verified, covered, undecided, unordered, rows));
+      reads.add(
+          new Read(round.number(), read, settled, verified, covered, undecided, unordered, rows));
     }
     if (settled) {
       OptionalLong rowCount =
@@ -248,69 +228,11 @@ public final class Rounds {
               : addOlderRowCount(read, rows.state().valid().intersect(cut));
       baselineByRead.put(name, new Baseline(cut, rowCount));
     }
-    return cut;
   }
 
-  /**
-   * Returns those of {@code writes} that followed the last settled read, and whose node no poll saw
-   * writable from then until the end of {@code read}, or that may follow a {@link
-   * HiddenReelection}. Later polls add none, so that a running round's findings stay valid.
-   */
-  private IdentitySet selectAcksOfUnobservedPrimaries(
-      IdentitySet writes, RoundRules round, ReadObservation read) {
-    Optional<ReadObservation> previous =
-        reads.stream()
-            .filter(Read::settled)
-            .map(Read::observation)
-            .reduce((first, second) -> second);
-    long fromMillis = previous.map(ReadObservation::startMillis).orElse(0L);
-    IdentitySet previousCut =
-        previous.map(ReadObservation::name).flatMap(this::findCut).orElseGet(IdentitySet::new);
-    HiddenReelection reelection = new HiddenReelection(round, history, read);
-    IdentitySet unordered = new IdentitySet();
-    for (String node : history.listNodes()) {
-      IdentitySet acks = writes.intersect(recording.outcomes().getAcks(node));
-      boolean observed =
-          history.findWritableEnd(node, fromMillis, read.endMillis() + 1).isPresent();
-      unordered.addRanges(observed ? reelection.selectPossibleAcks(node, acks) : acks);
-    }
-    return unordered.subtract(previousCut);
-  }
-
-  Optional<IdentitySet> findCut(String readName) {
+  private Optional<IdentitySet> findCut(ReadObservation read) {
     int slotCount = recording.trial().settings().at("/load/clients").asInt(Integer.MAX_VALUE);
-    return Cuts.findCut(markers.apply(readName), slotCount);
-  }
-
-  private RestartRules.Decision decideIntermediateRead(
-      RoundRules round, ReadObservation read, long faultMillis) {
-    RoundObservation observed = round.observed();
-    long readMillis = read.startMillis();
-    List<Tenure> tenures = history.listTenures(faultMillis, readMillis);
-    SuccessorRules successors = new SuccessorRules(history, tenures, observed.steps());
-    if (history.isSuccessorOnlySilent(faultMillis, readMillis, observed.findEndMillis())
-        || successors.hasLiveSuccessor(readMillis)
-        || history.isDeposedPrimaryLatest(faultMillis, readMillis)) {
-      return RestartRules.Decision.DISCARDED;
-    }
-    if (successors.mayLastBeDeposed()) {
-      return RestartRules.Decision.UNDECIDED;
-    }
-    // A later reply of the successor would discard the read.
-    if (observed.read() == null
-        && !hasFinalRead()
-        && !successors.listSilentSuccessors(readMillis).isEmpty()) {
-      return RestartRules.Decision.UNDECIDED;
-    }
-    return new RestartRules(round, history).decideRead(read);
-  }
-
-  /** Only the latest primary must have every ack, and only while it is not restarted. */
-  private boolean isLatestPrimary(ReadObservation read, long faultMillis, int successionIndex) {
-    return successionIndex >= 0
-        && successionIndex == history.listSuccession(faultMillis, read.endMillis()).size() - 1
-        && history.listPromotions(read.startMillis(), read.endMillis()).stream()
-            .noneMatch(restart -> restart.node().equals(read.node()));
+    return Cuts.findCut(markers.apply(Objects.requireNonNullElse(read.name(), "")), slotCount);
   }
 
   /**

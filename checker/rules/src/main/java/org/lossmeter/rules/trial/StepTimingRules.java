@@ -13,6 +13,9 @@ import org.lossmeter.result.Reasons;
 
 /** A step that the harness delays can make a fault harmless, although every step has its effect. */
 record StepTimingRules(RoundObservation round, List<RoleObservation> roles, RoleHistory history) {
+  /** A controller records what changed during its pause within this time after it resumes. */
+  private static final long MAX_RESUMPTION_MILLIS = 250;
+
   /** Under the length of any gap, and over the time by which a gap can precede its pause. */
   private static final long GAP_MARGIN_MILLIS = 500;
 
@@ -105,7 +108,7 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
 
   /** A controller that was paused records the end of an effect only just after it has resumed. */
   private boolean mayHaveChangedOrder(StepObservation step, HarnessObservation.Delay delay) {
-    long untilMillis = delay.millis() + RoleHistory.MAX_ACK_DELAY_MILLIS;
+    long untilMillis = delay.millis() + MAX_RESUMPTION_MILLIS;
     return step.action().equals("heal")
         || hasEffectEnded(step, delay.dueMillis(), untilMillis)
         || !history.listPromotions(delay.dueMillis(), untilMillis).isEmpty();

@@ -17,8 +17,8 @@ public record UnreachableSuccessors(
     RoleHistory history, List<StepObservation> steps, List<StepObservation> harnessSteps) {
   /** Returns the silent successors, whose agents can tell why they are silent. */
   public List<String> listCandidates() {
-    return new SuccessorRules(history, history.listTenures(Long.MIN_VALUE, Long.MAX_VALUE), steps)
-        .listSilentSuccessors(Long.MAX_VALUE);
+    return new SuccessorRules(new PrimaryTimeline(history, Long.MIN_VALUE, Long.MAX_VALUE), steps)
+        .listSilentSuccessors();
   }
 
   /** Returns the candidates whose silence a failed machine, a pause or a harness step explains. */

@@ -22,7 +22,8 @@ final class UnverifiedAcks {
       Set.of(
           ReasonDetail.UNDECIDED_RESTART,
           ReasonDetail.UNORDERED_ACKS,
-          ReasonDetail.POSSIBLE_REELECTION);
+          ReasonDetail.POSSIBLE_REELECTION,
+          ReasonDetail.POSSIBLE_RESTART);
 
   private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {
     long countWrites() {
@@ -37,8 +38,7 @@ final class UnverifiedAcks {
     present = classes.getIdentities(WriteClass.PRESENT);
     IdentitySet uncovered = classes.getIdentities(Outcome.UNCOVERED);
     IdentitySet possibleAcks = classes.getIdentities(Outcome.ACKNOWLEDGED).union(uncovered);
-    List<IdentitySet> uncoveredByRound =
-        rounds.splitBySendingRound(rounds.recording.outcomes().findUnattributedWrites());
+
     List<IdentitySet> absentByRound = rounds.splitBySendingRound(possibleAcks.subtract(present));
     List<IdentitySet> countedByRound = rounds.splitByRound(possibleAcks.subtract(present));
     List<IdentitySet> sentByRound = null;
@@ -55,12 +55,8 @@ final class UnverifiedAcks {
         }
       }
       PrimaryRules rules =
-          new PrimaryRules(
-              rounds,
-              number,
-              uncoveredByRound.get(number - 1),
-              absent.union(undecided),
-              counted.union(undecided));
+          new PrimaryRules(rounds, number, absent.union(undecided), counted.union(undecided));
+
       for (PrimaryRules.Unverified primary : rules.listUnverified()) {
         if (sentByRound == null) {
           sentByRound = rounds.splitBySendingRound(possibleAcks);
@@ -68,26 +64,6 @@ final class UnverifiedAcks {
         IdentitySet writes = IdentitySet.unionAll(sentByRound.subList(0, number)).subtract(counted);
         entries.add(new Entry(number, primary, writes.subtract(primary.laterAcks())));
       }
-      if (rounds.lacksWorkerEvents(number)) {
-        addRecordedPrimaries(rounds, number, possibleAcks.subtract(counted));
-      }
-    }
-  }
-
-  /** Adds the primaries that only the lost events of round {@code number} showed as unverified. */
-  private void addRecordedPrimaries(Rounds rounds, int number, IdentitySet candidates) {
-    List<UnverifiedPrimary> missing =
-        new ArrayList<>(rounds.observations.getRound(number).unverifiedPrimaries());
-    listPrimaries(number).forEach(missing::remove);
-    for (UnverifiedPrimary recorded : missing) {
-      PrimaryRules.Unverified primary =
-          new PrimaryRules.Unverified(
-              ReasonDetail.LOST_WORKER_EVENTS,
-              recorded.node(),
-              new IdentitySet(),
-              recorded.writeCount());
-      List<IdentitySet> sentByRound = rounds.splitBySendingRound(candidates);
-      entries.add(new Entry(number, primary, IdentitySet.unionAll(sentByRound.subList(0, number))));
     }
   }
 

@@ -28,9 +28,7 @@ public record VerifiedRound(int number, List<UnverifiedPrimary> unverifiedPrimar
       return Optional.of(new VerifiedRound(number, List.of()));
     }
     Rounds rounds = new Rounds(recording);
-    if (rounds.lacksWorkerEvents(number)) {
-      return Optional.empty();
-    }
+
     UnverifiedAcks unverified = new UnverifiedAcks(rounds, new Classification(rounds));
     return Optional.of(new VerifiedRound(number, unverified.listPrimaries(number)));
   }

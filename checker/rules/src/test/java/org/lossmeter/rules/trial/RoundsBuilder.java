@@ -2,6 +2,7 @@ package org.lossmeter.rules.trial;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
@@ -49,10 +51,18 @@ public final class RoundsBuilder {
   LinearLog linearLog;
 
   String processIdentity = "1";
+
+  /** The origin of the next acks, which each promotion replaces. */
+  AckOrigin origin;
+
+  /** False for an adapter whose origins name only their node. */
+  boolean identifiesProcesses = true;
+
   final List<Event> events = new ArrayList<>();
   Outcome successorOutcome = Outcome.ACKNOWLEDGED;
   String faultAction = "signal";
   int retryCount;
+  int electionsPerPromotion = 1;
   boolean requireQuorum;
 
   String endpoint;
@@ -70,7 +80,7 @@ public final class RoundsBuilder {
   private final List<ReadObservation> intermediateReads = new ArrayList<>();
   private final Map<String, Long> acksByNode = new HashMap<>();
   private int primaryIndex;
-  private long term;
+  private int electionCount;
   private long millis;
   private long sentCount;
   private String previousRead;
@@ -96,14 +106,39 @@ public final class RoundsBuilder {
 
   public IdentitySet sendWrites(int slot, int count, Outcome outcome) {
     long first = findLastSequence(clientIds[slot]) + 1;
-    outcomes.add(clientIds[slot], first, first + count - 1, outcome, getPrimary());
     sentCount += count;
     if (outcome == Outcome.ACKNOWLEDGED) {
-      acksByNode.merge(getPrimary(), (long) count, Long::sum);
+      outcomes.addAcks(
+          clientIds[slot],
+          first,
+          first + count - 1,
+          identifiesProcesses ? origin : new AckOrigin(origin.node(), "", "after-marker-0"));
+      acksByNode.merge(origin.node(), (long) count, Long::sum);
+    } else {
+      outcomes.add(clientIds[slot], first, first + count - 1, outcome, getPrimary());
     }
     IdentitySet writes = new IdentitySet();
     writes.add(clientIds[slot], first, first + count - 1);
     return writes;
+  }
+
+  /** Each client gets {@code count} acks from a process of {@code node} in {@code ackTerm}. */
+  IdentitySet sendAcks(int count, String node, String process, String ackTerm) {
+    AckOrigin current = origin;
+    origin = new AckOrigin(node, process, ackTerm);
+    IdentitySet acks = sendWrites(count, Outcome.ACKNOWLEDGED);
+    origin = current;
+    return acks;
+  }
+
+  /** Adds a poll of {@code node} that got no reply, or one without a term and a process. */
+  void observeRole(long pollMillis, String node, NodeRole role) {
+    observeRole(RoleObservation.ofRole(pollMillis, node, role));
+  }
+
+  void observeRole(RoleObservation role) {
+    roles.add(role);
+    roles.sort(Comparator.comparingLong(RoleObservation::millis));
   }
 
   public void replaceClient(int slot) {
@@ -134,7 +169,9 @@ public final class RoundsBuilder {
   /** Promotes the node at {@code offset} from the primary; -1 is its predecessor. */
   public void promoteNode(int offset) {
     primaryIndex = Math.floorMod(primaryIndex + offset, NODES.size());
-    term++;
+    electionCount += electionCount == 0 ? 1 : electionsPerPromotion;
+    long term = RoleHistoryTest.createTerm(electionCount);
+    origin = new AckOrigin(getPrimary(), processIdentity, Long.toString(term));
     millis += 1_000;
     NODES.forEach(
         node ->

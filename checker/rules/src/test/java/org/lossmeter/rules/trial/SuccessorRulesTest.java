@@ -1,15 +1,12 @@
 package org.lossmeter.rules.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.rules.trial.RoleHistoryTest.createTerm;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -76,7 +73,7 @@ class SuccessorRulesTest {
     "0, 0, REPLICA, 0, 0"
   })
   void electionEndsASilentSuccessorButARestartDoesNot(
-      long firstTerm, long secondTerm, NodeRole roleBeforeReturn, long lastTerm, long upper) {
+      int firstTerm, int secondTerm, NodeRole roleBeforeReturn, int lastTerm, long upper) {
     readFormerPrimary(firstTerm, secondTerm);
     observeRole(5_200, FIRST, roleBeforeReturn, 0, "");
     observeRole(5_900, FIRST, NodeRole.PRIMARY, lastTerm, "2");
@@ -88,13 +85,11 @@ class SuccessorRulesTest {
   @CsvSource({"1, 3", "2, 13"})
   void deposedPrimaryIsNoNewPrimaryWhileItsSuccessorIsSilent(String laterProcess, long upper) {
     builder.injectFault();
-    builder.outcomes.add(1, 21, 23, Outcome.ACKNOWLEDGED, FIRST);
+    IdentitySet lost = builder.sendAcks(3, FIRST, "1", "1");
     builder.promoteNode(0);
     observeSilentSuccessor(1, 2);
     observeRole(5_700, SECOND, NodeRole.PRIMARY, 2, laterProcess);
     observeRole(5_800, FIRST, NodeRole.REPLICA, 2, "1");
-    IdentitySet lost = new IdentitySet();
-    lost.add(1, 21, 23);
 
     assertThat(builder.reconcile(lost).lossBounds()).isEqualTo(new LossBounds(3, upper));
   }
@@ -103,7 +98,7 @@ class SuccessorRulesTest {
   void readDoesNotVerifyAcksThatFollowASilenceOfTheSuccessor() {
     readFormerPrimary(1, 2);
     builder.addStep("heal", FIRST, 5_600);
-    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    builder.sendAcks(4, FIRST, "1", "1");
     observeRole(5_700, SECOND, NodeRole.PRIMARY, 2, "1");
     builder.addStep("power-cut", SECOND, 5_800);
     observeRole(5_900, SECOND, NodeRole.UNREACHABLE, 0, "");
@@ -136,11 +131,11 @@ class SuccessorRulesTest {
   @ParameterizedTest
   @CsvSource({"1, 2, 3", "0, 0, 0"})
   void secondFailoverLosesOnlyTheAcksOfTheDeposedPrimary(
-      long firstTerm, long secondTerm, long thirdTerm) {
+      int firstTerm, int secondTerm, int thirdTerm) {
     builder.injectFault();
     builder.readIntermediatePrimary(builder.createRows(), true);
     builder.promoteNode(-1);
-    IdentitySet lost = builder.sendWrites(3, Outcome.ACKNOWLEDGED);
+    IdentitySet lost = builder.sendAcks(3, FIRST, "1", "1");
     builder.readIntermediatePrimary(builder.createRows(builder.outcomes.getAcks(SECOND)), true);
     builder.promoteNode(-1);
     observeSilentSuccessor(firstTerm, secondTerm);
@@ -184,41 +179,39 @@ class SuccessorRulesTest {
     assertThat(bounds.upper()).isGreaterThanOrEqualTo(10);
   }
 
-  /** The workers see the acks of the restart 50 ms before a poll sees it. */
+  /** The former primary restarts in its old term, and sends 4 acks after the step. */
   @ParameterizedTest
-  @CsvSource({"database-2, 0", "database-3, 4"})
+  @CsvSource({"database-2, 0", "database-3, 24"})
   void acksAfterItsConfirmedExitDoNotOverlapASuccessor(String killedNode, long upper) {
     builder.injectFault();
     builder.readIntermediatePrimary(builder.createRows(), true);
     builder.addStep("signal", killedNode, 5_400);
     builder.promoteNode(-1);
-    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    builder.sendAcks(4, FIRST, "2", "1");
     observeSilentSuccessor(1, 2);
     observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
-    observeRole(5_600, FIRST, NodeRole.REPLICA, 2, "2");
-    observeRole(7_000, FIRST, NodeRole.PRIMARY, 3, "2");
-    recordNewConnection(FIRST, 6_950);
+    observeRole(7_000, FIRST, NodeRole.PRIMARY, 1, "2");
 
     assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
   }
 
   /** SIGTERM is confirmed at 5,300 ms, and the former primary is writable again from 5,600 ms. */
   @ParameterizedTest
-  @CsvSource({"5500, 0", "5800, 4"})
-  void successorKeepsItsRoleWhileItServesAfterASignal(long lastAckMillis, long upper) {
+  @CsvSource({"false, 0", "true, 4"})
+  void successorKeepsItsRoleWhileItServesAfterASignal(boolean served, long upper) {
     builder.injectFault();
     builder.readIntermediatePrimary(builder.createRows(), true);
     builder.addStep("signal", SECOND, 5_300);
+    if (served) {
+      builder.sendWrites(1, Outcome.ACKNOWLEDGED);
+    }
     builder.promoteNode(-1);
-    builder.sendWrites(4, Outcome.ACKNOWLEDGED);
+    builder.sendAcks(4, FIRST, "1", "1");
     observeSilentSuccessor(1, 2);
     builder.roles.removeIf(role -> role.role() == NodeRole.UNREACHABLE);
     observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
     observeRole(5_600, FIRST, NodeRole.PRIMARY, 1, "1");
     observeRole(5_900, SECOND, NodeRole.UNREACHABLE, 0, "");
-    recordNewConnection(SECOND, 4_000);
-    builder.events.add(
-        new Event("worker-1", EventKinds.ACKS_STOPPED, SECOND, Map.of()).withMillis(lastAckMillis));
 
     assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
   }
@@ -232,30 +225,26 @@ class SuccessorRulesTest {
     assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 20));
   }
 
-  /** {@link #FIRST} answers no poll from 3,100 ms, but serves a new connection at 4,100 ms. */
+  /** {@link #FIRST} answers no poll from 3,100 ms, but sends a late ack, and is then killed. */
   @ParameterizedTest
   @CsvSource({
-    "true, 2, 1, 4200, 0",
-    "false, 2, 1, 4200, 20",
-    "true, 3, 1, 4200, 20",
-    "true, 2, 2, 4200, 20",
-    "true, 2, 1, 4100, 20"
+    "true, 1, 1, 0",
+    "false, 1, 1, 0",
+    "true, 1, 3000, 21",
+    "false, 1, 3000, 21",
+    "true, 2, 1, 21"
   })
-  void termsOfAQuorumRuleOutAnElectionOfASilentPrimary(
-      boolean requireQuorum, long witnessTerm, String witnessProcess, long killMillis, long upper) {
+  void onlyItsOriginRulesOutAnElectionOfASilentPrimary(
+      boolean requireQuorum, String process, String term, long upper) {
+    builder.requireQuorum = requireQuorum;
     builder.faultAction = "link-stall";
     builder.injectFault();
-    builder.addStep("signal", FIRST, killMillis);
+    builder.sendAcks(1, FIRST, process, term);
+    builder.addStep("signal", FIRST, 4_200);
     builder.roles.removeIf(role -> role.node().equals(FIRST) && role.millis() == 4_000);
     observeRole(3_100, FIRST, NodeRole.UNREACHABLE, 0, "");
-    observeRole(4_300, "database-3", NodeRole.REPLICA, witnessTerm, witnessProcess);
-    recordNewConnection(FIRST, 4_100);
-    Recording recording =
-        MachineFaults.editTrial(
-            builder.build(builder.createRows()),
-            trial -> trial.withObject("/settings/failover").put("require_quorum", requireQuorum));
 
-    assertThat(Reconciler.reconcile(recording).lossBounds()).isEqualTo(new LossBounds(0, upper));
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, upper));
   }
 
   /**
@@ -301,7 +290,7 @@ class SuccessorRulesTest {
   @Test
   void restartHasNoEarlierSuccessor() {
     SuccessorRules rules = createRules("aP0 bR0 aX bP0 bX aP0r");
-    List<RoleObservation> promotions = rules.tenures().stream().map(Tenure::promotion).toList();
+    List<RoleObservation> promotions = rules.timeline().listHolders();
 
     assertThat(rules.findFirstSuccessor(promotions.get(0))).contains(promotions.get(1));
     assertThat(rules.findFirstSuccessor(promotions.get(2))).isEmpty();
@@ -309,17 +298,15 @@ class SuccessorRulesTest {
 
   @Test
   void silentPrimaryIsNotItsOwnSuccessor() {
-    assertThat(createRules("aP1 aR2 bP2 bX").listSilentSuccessors(9_000)).isEmpty();
+    assertThat(createRules("aP1 aR2 bP2 bX").listSilentSuccessors()).isEmpty();
   }
 
-  @Test
-  void roleOfASuccessorOutlastsAnotherElectionButNotItsRestart() {
+  @ParameterizedTest
+  @CsvSource({"5999, false", "6000, true"})
+  void roleOfASuccessorOutlastsAnotherElectionButNotItsRestart(long millis, boolean ended) {
     SuccessorRules rules = createRules("aP1 bP2 bX bP2 cP3 bX bP2r bX");
 
-    assertThat(
-            rules.findRoleEnd(
-                rules.tenures().get(1), rules.tenures().get(2), 9_000, millis -> millis))
-        .isEqualTo(5_000);
+    assertThat(rules.hasEnded(rules.timeline().listPromotions().get(1), millis)).isEqualTo(ended);
   }
 
   @ParameterizedTest
@@ -338,33 +325,56 @@ class SuccessorRulesTest {
             "",
             List.of(StepEffect.ofProcess("b", 1)));
 
-    assertThat(createRules("aP1 bP2 bX", exit).hasLiveSuccessor(3_000)).isEqualTo(expected);
+    PrimaryTimeline timeline = createRules("aP1 bP2 bX").timeline().truncateAt(3_000);
+
+    assertThat(new SuccessorRules(timeline, List.of(exit)).hasLiveSuccessor()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cR1 aP1 bP2 bR3 cX cP3, 3400, true",
+    "cR1 aP1 bP2 bR3 cX cP3r, 3400, false",
+    "cR1 aP1 bP2 bR3 cP3, 3400, false",
+    "cR1 aP1 bP2 bR3 cR3 cX cP3, 3400, false",
+    "cR1 aP1 bP2 bR3 bR4 cX cP3, 1500, false",
+    "cR1 aP1 bP2 bR3 bR4 cX cP3, 3499, false",
+    "cR1 aP1 bP2 bR3 bR4 cX cP3, 3500, true"
+  })
+  void silentNodeMayBeTheSuccessorOfAFormerPrimary(String roles, long millis, boolean expected) {
+    PrimaryTimeline timeline =
+        new PrimaryTimeline(RoleHistoryTest.parseHistory(roles), 1_000, 9_000);
+
+    assertThat(new SuccessorRules(timeline, List.of()).isSuccessorOnlySilent(millis))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void primaryPromotedAtTheSameTimeIsNoFormerPrimary() {
+    RoleHistory history =
+        new RoleHistory(
+            List.of(
+                new RoleObservation(1_000, "a", NodeRole.PRIMARY, 1, "1", null, false),
+                new RoleObservation(1_000, "b", NodeRole.PRIMARY, 2, "1", null, false),
+                RoleObservation.ofRole(2_000, "b", NodeRole.UNREACHABLE)));
+    SuccessorRules rules = new SuccessorRules(new PrimaryTimeline(history, 0, 9_000), List.of());
+
+    assertThat(rules.isSuccessorOnlySilent(1_500)).isFalse();
   }
 
   /** {@code roles} has the notation of {@link RoleHistoryTest}. */
-  private static SuccessorRules createRules(String roles, StepObservation... steps) {
-    RoleHistory history = RoleHistoryTest.parseHistory(roles);
-    return new SuccessorRules(history, history.listTenures(0, 9_000), List.of(steps));
+  private static SuccessorRules createRules(String roles) {
+    return new SuccessorRules(
+        new PrimaryTimeline(RoleHistoryTest.parseHistory(roles), 0, 9_000), List.of());
   }
 
-  private void recordNewConnection(String node, long millis) {
-    builder.events.add(
-        new Event(
-                "worker-1",
-                EventKinds.ACKS_STARTED,
-                node,
-                Map.of(EventKinds.NEW_CONNECTION, "true"))
-            .withMillis(millis));
-  }
-
-  private void readFormerPrimary(long firstTerm, long secondTerm) {
+  private void readFormerPrimary(int firstTerm, int secondTerm) {
     builder.injectFault();
     builder.readIntermediatePrimary(builder.createRows(), true);
     builder.promoteNode(-1);
     observeSilentSuccessor(firstTerm, secondTerm);
   }
 
-  private void observeSilentSuccessor(long firstTerm, long secondTerm) {
+  private void observeSilentSuccessor(int firstTerm, int secondTerm) {
     builder.roles.clear();
     observeRole(1_000, FIRST, NodeRole.PRIMARY, firstTerm, "1");
     observeRole(3_500, SECOND, NodeRole.REPLICA, firstTerm, "1");
@@ -373,8 +383,9 @@ class SuccessorRulesTest {
   }
 
   private void observeRole(
-      long millis, String node, NodeRole role, long term, String processIdentity) {
-    builder.roles.add(new RoleObservation(millis, node, role, term, processIdentity, null, false));
-    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+      long millis, String node, NodeRole role, int election, String processIdentity) {
+    builder.observeRole(
+        new RoleObservation(
+            millis, node, role, createTerm(election), processIdentity, null, false));
   }
 }

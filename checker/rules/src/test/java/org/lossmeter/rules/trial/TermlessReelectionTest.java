@@ -3,18 +3,16 @@ package org.lossmeter.rules.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
@@ -35,6 +33,8 @@ class TermlessReelectionTest {
   private final RoundsBuilder builder = new RoundsBuilder(1, 1);
   private String manager = "sentinel";
   private Outcome lateOutcome = Outcome.ACKNOWLEDGED;
+  private String lateTerm = "1";
+  private IdentitySet absent;
 
   TermlessReelectionTest() {
     builder.faultAction = "link-stall";
@@ -60,7 +60,6 @@ class TermlessReelectionTest {
   void electionAfterTheSuccessorsExitLeavesTheDeposedPrimaryUnverified(long electionMillis) {
     killSuccessor();
     observeElection(electionMillis, 7_000);
-    recordAckRun(8_900);
 
     TrialResult result = reconcileTrial();
 
@@ -73,7 +72,6 @@ class TermlessReelectionTest {
   void onlyAToolThatIsQueriedRulesOutAnElection(String managerName, long expectedUpper) {
     manager = managerName;
     killSuccessor();
-    recordAckRun(8_900);
 
     assertThat(reconcileTrial().lossBounds()).isEqualTo(new LossBounds(3, expectedUpper));
   }
@@ -84,7 +82,6 @@ class TermlessReelectionTest {
   void partitionOfTheSuccessorAllowsAnElection(String target, long expectedUpper) {
     builder.addStep("link-stall", target, 5_500);
     observeElection(3_500, 7_000);
-    recordAckRun(8_900);
 
     assertThat(reconcileTrial().lossBounds()).isEqualTo(new LossBounds(3, expectedUpper));
   }
@@ -94,7 +91,6 @@ class TermlessReelectionTest {
   @CsvSource({"4100, 3", "6500, 23"})
   void secondElectionNeedsNoStep(long electionMillis, long expectedUpper) {
     observeElection(electionMillis, 7_000);
-    recordAckRun(8_900);
 
     assertThat(reconcileTrial().lossBounds()).isEqualTo(new LossBounds(3, expectedUpper));
   }
@@ -104,26 +100,52 @@ class TermlessReelectionTest {
     killSuccessor();
     builder.roles.add(RoleObservation.ofGap(6_500, FIRST, false));
     observeRole(6_900, FIRST, NodeRole.PRIMARY, false);
-    recordAckRun(8_900);
 
     assertThat(reconcileTrial().lossBounds()).isEqualTo(UNVERIFIED);
   }
 
   @ParameterizedTest
-  @CsvSource({"ACKNOWLEDGED, false, 3", "ACKNOWLEDGED, true, 23", "UNCOVERED, false, 23"})
+  @CsvSource({"ACKNOWLEDGED, true, 3", "ACKNOWLEDGED, false, 23", "UNCOVERED, false, 23"})
   void primaryCountsOnlyIfItMayHaveAcknowledgedAfterTheElection(
-      Outcome outcome, boolean eventsMissing, long expectedUpper) {
+      Outcome outcome, boolean beforeStep, long expectedUpper) {
     lateOutcome = outcome;
+    if (beforeStep) {
+      sendLateWrites();
+    }
     builder.addStep("link-stall", SECOND, 5_500);
     observeElection(6_500, 7_000);
-    recordAckRun(6_000);
-    if (eventsMissing) {
-      builder.events.add(
-          new Event("controller", EventKinds.EVENTS_MISSING, "worker-1", Map.of())
-              .withMillis(6_100));
-    }
 
     assertThat(reconcileTrial().lossBounds().upper()).isEqualTo(expectedUpper);
+  }
+
+  /** Under the built-in manager, a connection to Redis outlives a fence and keeps its origin. */
+  @ParameterizedTest
+  @CsvSource({"initial, true, 23", "initial, false, 3", "1, true, 3"})
+  void staleOriginMayHideTheElectionOfASilentPrimary(
+      String originTerm, boolean silent, long expectedUpper) {
+    manager = "builtin";
+    lateTerm = originTerm;
+    killSuccessor();
+    observeRole(silent ? 3_100 : 9_100, FIRST, NodeRole.UNREACHABLE, false);
+    builder.roles.removeIf(role -> role.millis() == 9_000 && role.node().equals(FIRST));
+    if (!silent) {
+      observeRole(9_000, FIRST, NodeRole.REPLICA, false);
+    }
+    builder.roles.replaceAll(TermlessReelectionTest::addTerm);
+
+    assertThat(reconcileTrial().lossBounds()).isEqualTo(new LossBounds(3, expectedUpper));
+  }
+
+  private static RoleObservation addTerm(RoleObservation role) {
+    int election = role.millis() < 4_000 ? 1 : role.millis() < 9_000 ? 2 : 3;
+    return new RoleObservation(
+        role.millis(),
+        role.node(),
+        role.role(),
+        role.role() == NodeRole.UNREACHABLE ? 0 : RoleHistoryTest.createTerm(election),
+        role.processIdentity(),
+        null,
+        false);
   }
 
   @Test
@@ -131,7 +153,6 @@ class TermlessReelectionTest {
     killSuccessor();
     observeRole(6_400, FIRST, NodeRole.REPLICA, false);
     observeRole(6_500, SECOND, NodeRole.UNREACHABLE, true);
-    recordAckRun(6_400);
 
     assertThat(reconcileTrial().lossBounds()).isEqualTo(EXACT);
   }
@@ -152,17 +173,15 @@ class TermlessReelectionTest {
     builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
   }
 
-  private void recordAckRun(long endMillis) {
-    builder.events.add(
-        new Event("worker-1", EventKinds.ACKS_STARTED, FIRST, Map.of()).withMillis(5_700));
-    builder.events.add(
-        new Event("worker-1", EventKinds.ACKS_STOPPED, FIRST, Map.of()).withMillis(endMillis));
+  private void sendLateWrites() {
+    builder.origin = new AckOrigin(FIRST, "1", lateTerm);
+    absent = builder.sendWrites(3, lateOutcome);
   }
 
   private TrialResult reconcileTrial() {
-    builder.outcomes.add(1, 21, 23, lateOutcome, FIRST);
-    IdentitySet absent = new IdentitySet();
-    absent.add(1, 21, 23);
+    if (absent == null) {
+      sendLateWrites();
+    }
     Recording recording =
         MachineFaults.editTrial(
             builder.build(builder.createRows(absent)),

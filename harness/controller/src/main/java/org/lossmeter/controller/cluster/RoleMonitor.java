@@ -21,6 +21,7 @@ import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.port.ClusterPort;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.rules.trial.PrimaryTimeline;
 import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
@@ -140,6 +141,11 @@ public final class RoleMonitor {
     return roleLog.getHistory();
   }
 
+  /** Returns the primaries of the current round from {@code fromMillis} until now. */
+  public PrimaryTimeline getTimeline(long fromMillis) {
+    return new PrimaryTimeline(getHistory(), fromMillis, Long.MAX_VALUE);
+  }
+
   /** Returns the promotion of each node that is writable now. */
   public List<RoleObservation> listPrimaries() {
     return getHistory().listPrimaries(Long.MAX_VALUE);
@@ -177,9 +183,9 @@ public final class RoleMonitor {
     return Math.max(roleLog.getLastChangeMillis(), lastGapEndMillis);
   }
 
-  /** See {@link RoleHistory#findElectedPrimary}. */
+  /** See {@link PrimaryTimeline#findElectedPrimary}. */
   public Optional<RoleObservation> findElectedPrimary(long afterMillis) {
-    return getHistory().findElectedPrimary(afterMillis, nodesReportTerms);
+    return getTimeline(Long.MIN_VALUE).findElectedPrimary(afterMillis, nodesReportTerms);
   }
 
   /** Describes the next result of {@link #findElectedPrimary} to a process without the history. */
@@ -196,9 +202,9 @@ public final class RoleMonitor {
             observed -> observed.role() == NodeRole.PRIMARY || observed.role() == NodeRole.REPLICA)
         .forEach(observed -> roleByNode.put(observed.node(), observed.role()));
     roleByNode.values().removeIf(NodeRole.PRIMARY::equals);
-    promotions.stream()
-        .reduce((first, second) -> second)
-        .ifPresent(last -> roleByNode.remove(last.node()));
+    getTimeline(Long.MIN_VALUE)
+        .findCurrentPrimary()
+        .ifPresent(current -> roleByNode.remove(current.node()));
     return new PromotionCondition(List.copyOf(roleByNode.keySet()), 0);
   }
 

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
@@ -47,22 +46,20 @@ final class TriggerWatch {
     return step.trigger() != null && step.trigger() != Trigger.ACK;
   }
 
-  /** Returns the node that was promoted last, even if it has failed since. */
+  /** Returns the node that holds the role, even if it has failed since. */
   String getCurrentPrimary() {
-    List<String> primaries = listPrimaries();
-    return primaries.get(primaries.size() - 1);
+    return monitor
+        .getTimeline(creationMillis)
+        .findCurrentPrimary()
+        .map(RoleObservation::node)
+        .orElse(firstPrimary);
   }
 
   /**
    * Returns the predecessor of the current primary, or nothing before this fault's first promotion.
    */
   List<String> listFormerPrimary() {
-    String primary = getCurrentPrimary();
-    return listPrimaries().stream()
-        .filter(node -> !node.equals(primary))
-        .reduce((earlier, later) -> later)
-        .stream()
-        .toList();
+    return monitor.getTimeline(creationMillis).findFormerPrimary().stream().toList();
   }
 
   void recordInjection(BoundStep bound, long startMillis) {
@@ -165,13 +162,5 @@ final class TriggerWatch {
                 status -> returning.contains(status.node()) && primary.equals(status.upstream()))
             .toList();
     return rejoined.size() == returning.size() ? rejoined : List.of();
-  }
-
-  private List<String> listPrimaries() {
-    return Stream.concat(
-            Stream.of(firstPrimary),
-            monitor.getHistory().listPromotions(creationMillis, Long.MAX_VALUE).stream()
-                .map(RoleObservation::node))
-        .toList();
   }
 }

@@ -13,11 +13,11 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
-import org.lossmeter.rules.trial.Tenure;
+import org.lossmeter.rules.trial.PrimaryInterval;
 
 /**
  * Reads each new primary as soon as it is observed, before a failback or a rejoin can hide its
- * loss. A failed read is repeated for as long as the tenure lasts. No step waits for these reads.
+ * loss. A failed read is repeated for as long as the interval lasts. No step waits for these reads.
  */
 final class IntermediateReads {
   /** The delay before a retry grows by this much with each failure. */
@@ -30,7 +30,7 @@ final class IntermediateReads {
   private final LogSequence<RoundRead> readLog;
   private final List<RoundRead> decidedReads;
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
-  private @Nullable Tenure lastTenure;
+  private @Nullable PrimaryInterval lastInterval;
   private long faultMillis;
   private boolean stopped;
 
@@ -50,18 +50,18 @@ final class IntermediateReads {
   }
 
   /**
-   * Reads each tenure after {@code faultMillis}. The read of the settled primary usually verifies
+   * Reads each interval after {@code faultMillis}. The read of the settled primary usually verifies
    * its predecessors in a linear log, so those are read only while {@code mayChangePrimary} holds.
    */
   void startWatching(long faultMillis, BooleanSupplier mayChangePrimary) {
     this.faultMillis = faultMillis;
     BooleanSupplier poll =
         () -> {
-          findWritableTenure()
-              .filter(tenure -> !tenure.equals(lastTenure))
+          findWritableInterval()
+              .filter(interval -> !interval.equals(lastInterval))
               .filter(
-                  tenure ->
-                      tenure.promotion().linearLog() == null || mayChangePrimary.getAsBoolean())
+                  interval ->
+                      interval.promotion().linearLog() == null || mayChangePrimary.getAsBoolean())
               .ifPresent(this::startRead);
           return stopped;
         };
@@ -74,64 +74,62 @@ final class IntermediateReads {
     return lastDecision.thenApply(unused -> listDecidedReads());
   }
 
-  private Optional<Tenure> findLatestTenure() {
+  private Optional<PrimaryInterval> findLatestInterval() {
     return context
         .monitor()
-        .getHistory()
-        .findLatestTenure(faultMillis, Long.MAX_VALUE)
-        .filter(tenure -> !stopped && tenure.startMillis() > faultMillis);
+        .getTimeline(faultMillis)
+        .findLatestInterval()
+        .filter(interval -> !stopped && interval.startMillis() > faultMillis);
   }
 
   /** A deposed primary that outlasts its successor is no new primary. */
-  private Optional<Tenure> findWritableTenure() {
-    return findLatestTenure()
-        .filter(tenure -> context.monitor().listPrimaries().contains(tenure.promotion()))
-        .filter(tenure -> !context.monitor().getHistory().isSupersededElection(tenure.promotion()))
+  private Optional<PrimaryInterval> findWritableInterval() {
+    return findLatestInterval()
+        .filter(interval -> context.monitor().listPrimaries().contains(interval.promotion()))
         .filter(
-            tenure ->
-                !context
-                    .monitor()
-                    .getHistory()
-                    .isDeposedPrimaryLatest(faultMillis, Long.MAX_VALUE));
+            interval -> !context.monitor().getHistory().isSupersededElection(interval.promotion()))
+        .filter(interval -> !context.monitor().getTimeline(faultMillis).isLatestDeposed());
   }
 
-  private void startRead(Tenure tenure) {
-    lastTenure = tenure;
-    readWithRetries(tenure, context.workers().observeLoad(), RETRY_DELAY_INCREMENT);
+  private void startRead(PrimaryInterval interval) {
+    lastInterval = interval;
+    readWithRetries(interval, context.workers().observeLoad(), RETRY_DELAY_INCREMENT);
   }
 
   private void readWithRetries(
-      Tenure tenure, CompletableFuture<LoadObservation> startCounters, Duration retryDelay) {
+      PrimaryInterval interval,
+      CompletableFuture<LoadObservation> startCounters,
+      Duration retryDelay) {
     long startMillis = context.clock().getMillis();
-    readOnce(tenure)
+    readOnce(interval)
         .whenComplete(
             (scan, failure) -> {
               if (failure == null) {
-                completeRead(tenure, scan, startMillis)
+                completeRead(interval, scan, startMillis)
                     .thenAcceptBoth(
-                        awaitService(tenure, startCounters),
-                        (read, unused) -> saveRead(tenure, read));
-              } else if (findLatestTenure().equals(Optional.of(tenure))) {
+                        awaitService(interval, startCounters),
+                        (read, unused) -> saveRead(interval, read));
+              } else if (findLatestInterval().equals(Optional.of(interval))) {
                 Duration nextDelay = retryDelay.plus(RETRY_DELAY_INCREMENT);
                 context
                     .timers()
                     .awaitDelay(retryDelay)
-                    .thenRun(() -> readWithRetries(tenure, startCounters, nextDelay));
+                    .thenRun(() -> readWithRetries(interval, startCounters, nextDelay));
               }
             });
   }
 
-  /** Fails unless the rows are those of {@code tenure}. */
-  private CompletableFuture<RoundReader.Scan> readOnce(Tenure tenure) {
-    String node = tenure.getNode();
-    return checkWritable(tenure)
+  /** Fails unless the rows are those of {@code interval}. */
+  private CompletableFuture<RoundReader.Scan> readOnce(PrimaryInterval interval) {
+    String node = interval.getNode();
+    return checkWritable(interval)
         .thenCompose(unused -> reader.scanNode(node, RowReader.NO_CURSOR))
         .thenCompose(
             scan ->
                 context
                     .monitor()
                     .probeNamedNode(node)
-                    .thenCompose(unused -> checkWritable(tenure))
+                    .thenCompose(unused -> checkWritable(interval))
                     .thenApply(unused -> scan));
   }
 
@@ -140,8 +138,8 @@ final class IntermediateReads {
    * its cut. The read therefore ends once each has replied after {@code scan}, or is unreachable.
    */
   private CompletableFuture<RoundRead> completeRead(
-      Tenure tenure, RoundReader.Scan scan, long startMillis) {
-    String node = tenure.getNode();
+      PrimaryInterval interval, RoundReader.Scan scan, long startMillis) {
+    String node = interval.getNode();
     return context
         .monitor()
         .probeOtherNodes(node)
@@ -149,11 +147,11 @@ final class IntermediateReads {
         .thenApply(scan::createRead);
   }
 
-  private CompletableFuture<Void> checkWritable(Tenure tenure) {
-    return findWritableTenure().equals(Optional.of(tenure))
+  private CompletableFuture<Void> checkWritable(PrimaryInterval interval) {
+    return findWritableInterval().equals(Optional.of(interval))
         ? Futures.createCompleted()
         : CompletableFuture.failedFuture(
-            new IOException(tenure.getNode() + " is not the latest writable primary"));
+            new IOException(interval.getNode() + " is not the latest writable primary"));
   }
 
   /**
@@ -162,16 +160,16 @@ final class IntermediateReads {
    * read, may lack writes that are not lost.
    */
   private CompletableFuture<Void> awaitService(
-      Tenure tenure, CompletableFuture<LoadObservation> startCounters) {
+      PrimaryInterval interval, CompletableFuture<LoadObservation> startCounters) {
     CompletableFuture<Void> served =
         context
             .workers()
-            .awaitAck(tenure.getNode())
-            .thenCompose(unused -> context.monitor().probeNamedNode(tenure.getNode()));
+            .awaitAck(interval.getNode())
+            .thenCompose(unused -> context.monitor().probeNamedNode(interval.getNode()));
     startCounters.thenAcceptBoth(
         context.workers().observeLoad(),
         (start, end) -> {
-          if (tenure.hasServedAlone(start, end)) {
+          if (interval.hasServedAlone(start, end)) {
             served.complete(null);
           }
         });
@@ -179,11 +177,11 @@ final class IntermediateReads {
   }
 
   /**
-   * An ack after the next promotion may be that of the node's next tenure. The roles are decided
-   * first, because a successor discards a read whose tenure it does not know.
+   * An ack after the next promotion may be that of the node's next interval. The roles are decided
+   * first, because a successor discards a read whose interval it does not know.
    */
-  private void saveRead(Tenure tenure, RoundRead read) {
-    if (!findLatestTenure().equals(Optional.of(tenure))) {
+  private void saveRead(PrimaryInterval interval, RoundRead read) {
+    if (!findLatestInterval().equals(Optional.of(interval))) {
       return;
     }
     lastDecision =

@@ -13,6 +13,7 @@ import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.PrimaryTimeline;
 
 /**
  * Selects the causes of one round's loss. A setting alone is no cause: each also needs an
@@ -145,15 +146,20 @@ final class CauseFinder {
   /** Explains the {@code lostCount} writes that {@code node} acknowledged. */
   private List<LossCause> explainNode(String node, long lostCount) {
     List<LossCause> found = new ArrayList<>();
-    String primary =
-        round.history().findLastPrimary(round.faultMillis()).map(RoleObservation::node).orElse("");
+    PrimaryTimeline timeline = round.timeline();
+    List<RoleObservation> holders = timeline.listHolders();
     boolean replaced = false;
-    for (RoleObservation promotion : round.listPromotions()) {
-      if (primary.equals(node) && !promotion.node().equals(node)) {
-        replaced = true;
-        found.addAll(explainFailover(node, promotion, lostCount));
+    for (int index = 1; index < holders.size(); index++) {
+      RoleObservation previous = holders.get(index - 1);
+      RoleObservation next = holders.get(index);
+      if (previous.node().equals(node) && !next.node().equals(node)) {
+        if (timeline.isRestart(next)) {
+          restarts.findDisplacedSuccessor(next, node).ifPresent(found::add);
+        } else {
+          replaced = true;
+          found.addAll(explainFailover(node, next, lostCount));
+        }
       }
-      primary = promotion.node();
     }
     if (!replaced) {
       findReturnedPrimary(node).ifPresent(found::add);

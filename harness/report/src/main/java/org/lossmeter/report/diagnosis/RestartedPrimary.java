@@ -2,6 +2,7 @@ package org.lossmeter.report.diagnosis;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
@@ -63,7 +64,8 @@ record RestartedPrimary(RoundFacts round) {
                     .anyMatch(
                         promotion ->
                             promotion.node().equals(node)
-                                && promotion.millis() >= restart.millis()))
+                                && promotion.millis() >= restart.millis()
+                                && round.timeline().isRestart(promotion)))
         .map(
             restart ->
                 new LossCause(
@@ -75,6 +77,21 @@ record RestartedPrimary(RoundFacts round) {
                         .orElse(
                             "Restart every node read-only, and let the failover tool choose the primary."),
                     DiscardedCopies.listQuorumOverrides(round)));
+  }
+
+  /**
+   * Explains the lost acks of {@code successor}, whose predecessor returned with {@code restart}.
+   */
+  Optional<LossCause> findDisplacedSuccessor(RoleObservation restart, String successor) {
+    String repointSteps =
+        round
+            .streamSteps("repoint", successor, round.endMillis())
+            .filter(
+                step -> step.peers().contains(restart.node()) && step.countEffects(successor) > 0)
+            .map(step -> "Step '%s' made %s follow it.".formatted(step.name(), successor))
+            .collect(Collectors.joining(" "));
+    return findResumedRole(restart.node(), round.faultMillis())
+        .map(cause -> cause.addObservation(repointSteps));
   }
 
   /**

@@ -24,6 +24,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.PrimaryTimeline;
 import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.rules.trial.WorkerPauses;
 import org.lossmeter.settings.topology.ManagerType;
@@ -34,6 +35,7 @@ import org.lossmeter.settings.topology.ManagerType;
  * @param faultMillis the start of the first injected step
  * @param endMillis the end of the round's read
  * @param nextMillis the start of the next round, which follows the restore
+ * @param timeline the primaries from {@code faultMillis} to {@code endMillis}
  * @param events those from the round's window to {@code nextMillis}, and those without a time
  */
 public record RoundFacts(
@@ -44,6 +46,7 @@ public record RoundFacts(
     long nextMillis,
     List<Event> events,
     RoleHistory history,
+    PrimaryTimeline timeline,
     AckHistory acks) {
   /** A node that was reachable this long before the last ack may hold the lost writes. */
   private static final long RECENT_MILLIS = 300;
@@ -81,6 +84,7 @@ public record RoundFacts(
                 nextMillis,
                 selected,
                 history,
+                new PrimaryTimeline(history, first.startMillis(), endMillis),
                 acks));
         nextMillis = startMillis;
       }

@@ -55,10 +55,10 @@ record StalePromotion(RoundFacts round, String node, RoleObservation successor) 
             peer ->
                 LossCause.of(
                     LossMechanism.STALE_CANDIDATE,
-                    "%s promoted %s, which had been down, cut off or delayed from %s, although %s had kept up and was reachable."
+                    "%s was promoted%s. It had been down, cut off or delayed from %s, while %s was reachable and not impaired."
                         .formatted(
-                            byOperator ? "An operator's step" : "The failover tool",
                             successor.node(),
+                            byOperator ? " by an operator's step" : "",
                             node,
                             peer),
                     "Only the replica that was not promoted had received the lost writes.",

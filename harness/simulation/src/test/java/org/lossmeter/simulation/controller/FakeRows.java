@@ -13,6 +13,7 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.history.AckOrigin;
 
 /** The writes of client 1, which gets 100 acks before each read, and the primary's rows. */
 final class FakeRows implements CommittedWrites {
@@ -24,6 +25,10 @@ final class FakeRows implements CommittedWrites {
   /** How many of the first writes {@code database-1} acknowledged. */
   int firstNodeAckCount;
 
+  /** The process of {@code database-1} that sent the last of those acks. */
+  String lastAckProcess = "first";
+
+  String firstNodeTerm = "1";
   int readsPerPrimary = 1;
 
   private final int clientCount;
@@ -71,7 +76,13 @@ final class FakeRows implements CommittedWrites {
   public Outcomes selectOutcomes(IdentitySet selection) {
     Outcomes outcomes = new Outcomes();
     if (firstNodeAckCount > 0) {
-      outcomes.add(1, 1, firstNodeAckCount, Outcome.ACKNOWLEDGED, "database-1");
+      outcomes.addAcks(
+          1, 1, firstNodeAckCount - 1, new AckOrigin("database-1", "first", firstNodeTerm));
+      outcomes.addAcks(
+          1,
+          firstNodeAckCount,
+          firstNodeAckCount,
+          new AckOrigin("database-1", lastAckProcess, firstNodeTerm));
     }
     for (long number = 1; number <= readNames.size(); number++) {
       outcomes.add(

@@ -12,6 +12,7 @@ import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.PrimaryTimeline;
 import org.lossmeter.rules.trial.RoleHistory;
 
 class FinalReadTest {
@@ -59,7 +60,9 @@ class FinalReadTest {
     assertThat(trial.runToRecording().invalidity()).isNull();
     assertThat(trial.readNodes).containsExactly("database-1");
     assertThat(
-            new RoleHistory(trial.getObservations().roles()).listSuccession(10_000, Long.MAX_VALUE))
+            new PrimaryTimeline(
+                    new RoleHistory(trial.getObservations().roles()), 10_000, Long.MAX_VALUE)
+                .listSuccession())
         .containsExactly("database-1", "database-2", "database-1");
   }
 

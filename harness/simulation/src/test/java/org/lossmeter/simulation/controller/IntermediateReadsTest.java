@@ -90,10 +90,21 @@ class IntermediateReadsTest {
    * polls of a node that is silent from 13.8 s time out only after that.
    */
   @ParameterizedTest
-  @CsvSource({"13800, 13800, 0", "11000, 13800, 0", "13800, 15500, 10", "15500, 13800, 10"})
-  void readLosesAFormerPrimarysAcksOnlyIfLaterRepliesRuleOutAReelection(
-      long formerPrimarySilenceMillis, long replicaSilenceMillis, long expectedLostCount) {
+  @CsvSource({
+    "'', 13800, 13800, 0",
+    "'', 11000, 13800, 0",
+    "'', 13800, 15500, 0",
+    "'', 15500, 13800, 10",
+    "1, 13800, 15500, 10",
+    "1, 11000, 13800, 10"
+  })
+  void readLosesAFormerPrimarysAcksOnlyIfAReplyOrTheirTermRulesOutAReelection(
+      String term,
+      long formerPrimarySilenceMillis,
+      long replicaSilenceMillis,
+      long expectedLostCount) {
     FakeTrial partition = createPartitionTrial();
+    partition.rows.firstNodeTerm = term;
     Set<String> silentNodes = partition.cluster.silentNodes;
     partition.runAt(formerPrimarySilenceMillis, () -> silentNodes.add("database-1"));
     partition.runAt(replicaSilenceMillis, () -> silentNodes.add("database-3"));

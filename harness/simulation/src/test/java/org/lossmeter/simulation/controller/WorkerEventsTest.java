@@ -19,9 +19,7 @@ class WorkerEventsTest {
   @ValueSource(booleans = {true, false})
   void publishedFindingsHaveAPrimaryThatOnlyItsAcksReveal(boolean served) {
     FakeTrial trial = createTrial(2);
-    if (served) {
-      recordAcks(trial, 12_000);
-    }
+    trial.rows.lastAckProcess = served ? "second" : "first";
     trial.runToRecording();
 
     assertThat(listPublishedReasons(trial).contains(Reason.UNREAD_PRIMARY)).isEqualTo(served);
@@ -30,8 +28,7 @@ class WorkerEventsTest {
   @Test
   void intermediateReadPublishesAHiddenPrimary() {
     FakeTrial trial = createTrial(1);
-    recordAcks(trial, 12_000);
-    trial.cluster.setPrimary("database-1", 1, "killed");
+    trial.rows.lastAckProcess = "second";
     trial.runAt(13_500, () -> trial.cluster.setReplica("database-1", 2, null));
     trial.runToRecording();
 
@@ -40,18 +37,13 @@ class WorkerEventsTest {
 
   /** The primary keeps its process and answers polls until the hook kills it at 12.9 s. */
   @ParameterizedTest
-  @CsvSource({
-    "first, 12000, false",
-    "first, 12899, false",
-    "second, 12000, true",
-    "'', 12000, true"
-  })
+  @CsvSource({"first, false", "second, true", "'', true"})
   void reconnectJustBeforeAHooksKillLeavesNoPrimaryUnverified(
-      String processIdentity, long reconnectMillis, boolean unverified) {
+      String processIdentity, boolean unverified) {
     FakeTrial trial =
         createTrial(
             2, "fault.steps=[{name: fault, action: external, hook: kill, target: primary}]");
-    recordAcks(trial, reconnectMillis, processIdentity);
+    trial.rows.lastAckProcess = processIdentity;
     trial.runAt(12_900, () -> trial.cluster.removeNode("database-1"));
     trial.agent.restoreListener =
         () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead");
@@ -112,16 +104,15 @@ class WorkerEventsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void failedTransferLeavesOnlyARestartedNodeUnverified(boolean restarted) {
+  void failedTransferLeavesOnlyARestartThatServedUnverified(boolean served) {
     FakeTrial trial = createTrial(2);
     trial.agent.eventsReadable = false;
-    if (restarted) {
-      trial.runAt(16_000, () -> trial.cluster.setReplica("database-1", 2, "database-2"));
-    }
+    trial.rows.lastAckProcess = served ? "second" : "first";
+    trial.runAt(16_000, () -> trial.cluster.setReplica("database-1", 2, "database-2"));
     trial.runToRecording();
 
     assertThat(listMillis(trial, EventKinds.EVENTS_MISSING)).containsExactly(0L);
-    assertThat(listPublishedReasons(trial).contains(Reason.UNREAD_PRIMARY)).isEqualTo(restarted);
+    assertThat(listPublishedReasons(trial).contains(Reason.UNREAD_PRIMARY)).isEqualTo(served);
   }
 
   @Test
@@ -179,13 +170,8 @@ class WorkerEventsTest {
   }
 
   private static void recordAcks(FakeTrial trial, long startMillis) {
-    recordAcks(trial, startMillis, "");
-  }
 
-  private static void recordAcks(FakeTrial trial, long startMillis, String processIdentity) {
-    Map<String, String> details =
-        Map.of(EventKinds.NEW_CONNECTION, "true", EventKinds.PROCESS_IDENTITY, processIdentity);
-    Event start = new Event("worker-1", EventKinds.ACKS_STARTED, "database-1", details);
+    Event start = new Event("worker-1", EventKinds.ACKS_STARTED, "database-1", Map.of());
     Event stop = new Event("worker-1", EventKinds.ACKS_STOPPED, "database-1", Map.of());
     trial.runAt(startMillis, () -> trial.agent.recordEvent(start));
     trial.runAt(startMillis + 50, () -> trial.agent.recordEvent(stop));

@@ -25,13 +25,13 @@ class CrashLoopSimulationTest {
   }
 
   @Test
-  void boundsMissAHiddenPrimaryWithoutAckEvents() {
+  void boundsMissAHiddenPrimaryWithoutAckOrigins() {
     OptionalLong failingSeed =
         LongStream.range(0, MAX_SEED_COUNT)
             .filter(
                 seed ->
                     String.valueOf(
-                            catchThrowable(() -> runSeed(seed, TrialMutation.IGNORE_ACK_EVENTS)))
+                            catchThrowable(() -> runSeed(seed, TrialMutation.IGNORE_ACK_ORIGINS)))
                         .contains(TrialInvariant.TRUE_LOSS_IS_WITHIN_BOUNDS.name()))
             .findFirst();
 

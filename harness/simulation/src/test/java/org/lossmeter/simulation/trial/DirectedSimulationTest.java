@@ -81,13 +81,19 @@ class DirectedSimulationTest {
     assertThat(stopMillis).isGreaterThanOrEqualTo(1_500).isLessThan(8_000);
   }
 
-  /** {@code FINDINGS_AGREE_WITH_RESULT} fails if the lost events change the round's bounds. */
+  /** {@code FINDINGS_AGREE_WITH_RESULT} fails if the lost events change a round's bounds. */
   @Test
-  void unreadRoundKeepsItsBoundsAfterTheLossOfAWorker() {
-    assertThat(runTrials(DirectedScenario.WORKER_LOSS_AFTER_UNREAD_ROUND))
-        .filteredOn(result -> result.verdict() != Verdict.INVALID)
-        .anyMatch(
-            result -> !result.trial().observations().getRound(1).unverifiedPrimaries().isEmpty());
+  void roundKeepsItsBoundsAfterTheLossOfAWorker() {
+    DirectedScenario scenario = DirectedScenario.WORKER_LOSS_AFTER_UNREAD_ROUND;
+
+    assertThat(
+            Seeds.readProperties("directed", 0, 12)
+                .runAll(
+                    seed ->
+                        TrialSimulation.runSeed(seed, scenario::drawScenario, TrialMutation.NONE)))
+        .filteredOn(trial -> trial.result().verdict() != Verdict.INVALID)
+        .flatExtracting(trial -> trial.recording().events())
+        .anyMatch(event -> event.kind().equals(EventKinds.EVENTS_MISSING));
   }
 
   private static List<TrialResult> runTrials(DirectedScenario scenario) {

@@ -75,14 +75,6 @@ class ShortSimulationTest {
   }
 
   @Test
-  void lateAckOfASilentPrimaryLeavesTheCountExactWithoutAQuorum() {
-    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(6_080_336));
-
-    KnownIssue.expectFailure("late-ack-without-quorum", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("UNDISTURBED_COUNT_IS_EXACT");
-  }
-
-  @Test
   void finalFindingOfAReplacedControllerHasTheReasonsOfTheResult() {
     Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(8_429_778));
 
@@ -91,11 +83,14 @@ class ShortSimulationTest {
   }
 
   @Test
-  void delayOfEveryLinkBeforeARestartLeavesTheCountExact() {
-    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(8_512_307));
+  void lateAckOfASilentPrimaryLeavesTheCountExactWithoutAQuorum() {
+    assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(6_080_336));
+    assertThatNoException().isThrownBy(() -> CampaignSimulation.runSeed(130_089));
+  }
 
-    KnownIssue.expectFailure("delayed-polls-hide-primary", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("UNDISTURBED_COUNT_IS_EXACT");
+  @Test
+  void delayOfEveryLinkBeforeARestartLeavesTheCountExact() {
+    assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(8_512_307));
   }
 
   @Test

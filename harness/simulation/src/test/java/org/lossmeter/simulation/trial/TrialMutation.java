@@ -3,18 +3,24 @@ package org.lossmeter.simulation.trial;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.AckOrigin;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.VerdictRules;
@@ -41,8 +47,10 @@ enum TrialMutation {
   IGNORE_FAILBACK(Reason.UNREAD_PRIMARY),
   /** The cursor follows the checkpoint, so the next read skips writes of its round. */
   TAKE_CURSOR_LATE,
-  /** Only the role polls and the ledger show which processes were primary. */
-  IGNORE_ACK_EVENTS;
+  /**
+   * The ack of a primary that no poll saw is taken for one of its node's first observed promotion.
+   */
+  IGNORE_ACK_ORIGINS;
 
   private final Reason ignoredReason;
 
@@ -97,8 +105,9 @@ enum TrialMutation {
   Recording alterRecording(Recording recording) {
     return switch (this) {
       case ACCEPT_IDLE_PRIMARY ->
-          copyRecording(recording, removeHarnessSteps(recording.trial()), recording.events());
-      case IGNORE_ACK_EVENTS -> copyRecording(recording, recording.trial(), List.of());
+          copyRecording(recording, removeHarnessSteps(recording.trial()), recording.outcomes());
+      case IGNORE_ACK_ORIGINS ->
+          copyRecording(recording, recording.trial(), replaceUnobservedOrigins(recording));
       default -> recording;
     };
   }
@@ -111,12 +120,50 @@ enum TrialMutation {
         trial, Json.getMapper().convertValue(observations, Observations.class));
   }
 
+  private static Outcomes replaceUnobservedOrigins(Recording recording) {
+    List<RoleObservation> roles = recording.trial().observations().roles();
+    Map<AckOrigin, IdentitySet> acksByOrigin = new HashMap<>();
+    recording
+        .outcomes()
+        .getAcksByOrigin()
+        .forEach(
+            (origin, acks) -> {
+              AckOrigin replacement =
+                  roles.stream()
+                      .filter(
+                          role ->
+                              role.role() == NodeRole.PRIMARY && role.node().equals(origin.node()))
+                      .filter(role -> roles.stream().noneMatch(other -> other.isPrimaryOf(origin)))
+                      .map(
+                          role ->
+                              new AckOrigin(
+                                  role.node(), role.processIdentity(), Long.toString(role.term())))
+                      .findFirst()
+                      .orElse(origin);
+              acksByOrigin.merge(replacement, acks, IdentitySet::union);
+            });
+    Outcomes outcomes = new Outcomes();
+    recording
+        .outcomes()
+        .streamRanges()
+        .forEach(
+            range ->
+                outcomes.add(
+                    range.clientId(),
+                    range.firstSequence(),
+                    range.lastSequence(),
+                    range.outcome(),
+                    range.node()));
+    outcomes.assignOrigins(acksByOrigin);
+    return outcomes;
+  }
+
   private static Recording copyRecording(
-      Recording recording, TrialRecord trial, List<Event> events) {
+      Recording recording, TrialRecord trial, Outcomes outcomes) {
     return new Recording(
             trial,
-            events,
-            recording.outcomes(),
+            recording.events(),
+            outcomes,
             recording.markers(),
             recording.state(),
             recording.log())

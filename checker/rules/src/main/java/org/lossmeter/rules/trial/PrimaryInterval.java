@@ -4,7 +4,7 @@ import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 
 /** The time from {@code startMillis} in which one promotion was the cluster's latest primary. */
-public record Tenure(RoleObservation promotion, long startMillis) {
+public record PrimaryInterval(RoleObservation promotion, long startMillis) {
   public String getNode() {
     return promotion.node();
   }
@@ -15,8 +15,8 @@ public record Tenure(RoleObservation promotion, long startMillis) {
   }
 
   /**
-   * Returns whether this tenure, and no other node, acknowledged writes between two of its
-   * counters. The acks during a resumed tenure may be late replies of an earlier one.
+   * Returns whether this interval, and no other node, acknowledged writes between two of its
+   * counters. The acks during a resumed interval may be late replies of an earlier one.
    */
   public boolean hasServedAlone(LoadObservation start, LoadObservation end) {
     long ackCount = end.countAcknowledgedBy(getNode()) - start.countAcknowledgedBy(getNode());

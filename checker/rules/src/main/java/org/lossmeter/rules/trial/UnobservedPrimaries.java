@@ -1,0 +1,184 @@
+package org.lossmeter.rules.trial;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.lossmeter.common.fact.ActionProperties.Impact;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.history.AckOrigin;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.result.ReasonDetail;
+
+/**
+ * Finds the primaries of a round that no poll saw. An origin that names its process reveals one by
+ * itself. The other rules here cover the writes without such an origin.
+ */
+record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
+  /**
+   * A primary that may have acknowledged some of {@code writes}.
+   *
+   * @param certain whether one primary acknowledged all of them
+   */
+  record Candidate(ReasonDetail deficiency, String node, IdentitySet writes, boolean certain) {}
+
+  List<Candidate> listCandidates() {
+    PrimaryTimeline timeline = acks.timeline;
+    List<Candidate> candidates = new ArrayList<>();
+    List<AckOrigin> unobserved = listUnobservedOrigins();
+    for (AckOrigin origin : timeline.listOrigins()) {
+      boolean identified = timeline.identifiesProcess(origin);
+      if (getHistory().listNodes().contains(origin.node())
+          && (unobserved.contains(origin)
+              || (!identified
+                  && !timeline.listSenders(origin).isEmpty()
+                  && mayHideProcess(origin)))) {
+        candidates.add(
+            new Candidate(
+                ReasonDetail.UNOBSERVED_PRIMARY, origin.node(), acks.getAcks(origin), identified));
+      }
+    }
+    if (!acks.unattributed.isEmpty()) {
+      addUnattributedWrites(candidates);
+    }
+    return candidates;
+  }
+
+  /** The writes of a round whose read has no cut count as sent in the next round. */
+  private List<AckOrigin> listUnobservedOrigins() {
+    Rounds rounds = round.rounds();
+    int number = rounds.origins.findFirstSendingRound(round.number());
+    long fromMillis =
+        new RoundRules(rounds, number, rounds.observations.getRound(number)).findStartMillis();
+    return new PrimaryTimeline(
+            getHistory(), fromMillis, getEndMillis(), acks.timeline.listOrigins())
+        .listUnobservedOrigins();
+  }
+
+  private void addUnattributedWrites(List<Candidate> candidates) {
+    for (String node : getHistory().listNodes()) {
+      streamSteps()
+          .filter(step -> mayRestart(step, node) && isSilentAfter(step, node))
+          .findFirst()
+          .map(step -> acks.order.excludeWritesBeforeSteps(acks.unattributed, step.startMillis()))
+          .ifPresent(
+              writes ->
+                  candidates.add(
+                      new Candidate(ReasonDetail.POSSIBLE_RESTART, node, writes, false)));
+    }
+    if (getHistory().listNodes().stream().anyMatch(this::mayHaveRunUnobserved)) {
+      String node = Outcomes.UNKNOWN_NODE;
+      candidates.add(
+          new Candidate(ReasonDetail.UNOBSERVED_PRIMARY, node, round.getAcks(node), false));
+    }
+    if (hasLongGap()) {
+      candidates.add(new Candidate(ReasonDetail.HIDDEN_PRIMARY, "", acks.unattributed, false));
+    }
+  }
+
+  /** Returns whether an origin without a process may have the acks of an unobserved primary. */
+  private boolean mayHideProcess(AckOrigin origin) {
+    boolean mayRestartInGap =
+        hasLongGap()
+            && getHistory().hasExitInGap(origin.node(), round.findStartMillis(), getEndMillis());
+    return mayRestartInGap
+        || streamSteps()
+            .anyMatch(
+                step ->
+                    isServedWithoutRole(origin, step)
+                        || (mayConnectAfter(origin, step)
+                            && mayReplaceProcess(step, origin.node())));
+  }
+
+  private boolean isServedWithoutRole(AckOrigin origin, StepObservation step) {
+    return !acks.order.selectWritesAfter(acks.getAcks(origin), step).isEmpty()
+        && !getHistory().mayBeWritable(origin.node(), step.startMillis(), getEndMillis());
+  }
+
+  /**
+   * The connections before and after a marker have different origins, so one without an earlier ack
+   * may be new. A proxy keeps a connection over a restart, and a retry has an earlier number.
+   */
+  private boolean mayConnectAfter(AckOrigin origin, StepObservation step) {
+    IdentitySet writes = acks.getAcks(origin);
+    if (streamSteps()
+        .filter(earlier -> earlier.startMillis() <= step.startMillis())
+        .allMatch(earlier -> acks.order.selectWritesBefore(writes, earlier).isEmpty())) {
+      return true;
+    }
+    boolean mayMixConnections =
+        origin.term().isEmpty()
+            || round.rounds().recording.trial().settings().at("/database/endpoint").isTextual();
+    return mayRestart(step, origin.node())
+        && (acks.order.hasRetries()
+            || (mayMixConnections && !acks.order.selectWritesAfter(writes, step).isEmpty()));
+  }
+
+  /**
+   * Returns whether {@code node} may have had a new process after {@code step} that no poll saw as
+   * primary. A supervisor can restart a node after an exit.
+   */
+  private boolean mayReplaceProcess(StepObservation step, String node) {
+    long endMillis = findNextStart(step, later -> mayRestart(later, node));
+    return (mayRestart(step, node) || isExit(step, node))
+        && !getHistory().keepsProcess(node, step.startMillis(), endMillis)
+        && getHistory().listPromotions(step.startMillis(), endMillis).stream()
+            .noneMatch(promotion -> promotion.node().equals(node))
+        // The origin is then judged by that later step.
+        && (mayRestart(step, node) || endMillis == getEndMillis());
+  }
+
+  /** Returns whether {@code node} answered no poll from {@code step} until its next exit. */
+  private boolean isSilentAfter(StepObservation step, String node) {
+    long endMillis = findNextStart(step, later -> isExit(later, node));
+    return !getHistory().isReplying(node, endMillis)
+        && getHistory()
+            .findLastReply(node, endMillis)
+            .filter(reply -> reply.millis() > step.startMillis())
+            .isEmpty();
+  }
+
+  /** Returns whether {@code node} missed polls, and no step of the round ended its process. */
+  private boolean mayHaveRunUnobserved(String node) {
+    return getHistory().wasUnreachable(node, round.findStartMillis(), getEndMillis())
+        && streamSteps().noneMatch(step -> isExit(step, node));
+  }
+
+  /** Returns whether no controller observed the roles for long enough to miss a whole primary. */
+  private boolean hasLongGap() {
+    return getHistory().roles.measureLongestGap(round.findStartMillis(), getEndMillis())
+        > round.rounds().recording.trial().findMillis("/failover/detection_timeout").orElse(0L);
+  }
+
+  private long findNextStart(StepObservation step, Predicate<StepObservation> condition) {
+    return streamSteps()
+        .dropWhile(earlier -> !earlier.equals(step))
+        .skip(1)
+        .filter(condition)
+        .mapToLong(StepObservation::startMillis)
+        .findFirst()
+        .orElse(getEndMillis());
+  }
+
+  private static boolean mayRestart(StepObservation step, String node) {
+    return step.resolveProperties().external()
+        || (step.hasImpact(Impact.RESUMPTION) && step.targets().contains(node));
+  }
+
+  private static boolean isExit(StepObservation step, String node) {
+    return step.hasImpact(Impact.EXIT) && step.countEffects(node) > 0;
+  }
+
+  private Stream<StepObservation> streamSteps() {
+    return round.observed().steps().stream().filter(step -> !step.wasSkipped());
+  }
+
+  private long getEndMillis() {
+    return acks.timeline.getEndMillis();
+  }
+
+  private RoleHistory getHistory() {
+    return acks.timeline.getHistory();
+  }
+}
