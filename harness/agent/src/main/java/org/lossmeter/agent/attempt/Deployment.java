@@ -159,7 +159,7 @@ public final class Deployment {
     retireProcesses(processes.values());
     network.stopLinks();
     dialer.close();
-    // Before the wait: a process that writes to a frozen file system cannot exit.
+    // Before the wait: a process may be unable to exit while its disk has no power.
     faults.revertSteps("");
     awaitExits(processes.values());
     for (ManagedProcess process : processes.values()) {

@@ -1,16 +1,21 @@
 package org.lossmeter.systemtests.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.process.Commands;
+import org.lossmeter.systemtests.LossmeterProcess;
 
 @Tag("extended")
 @Tag("postgresql")
@@ -75,6 +80,38 @@ class ServerPowerCutTest {
 
       assertThat(trial.awaitResult(4).toString()).contains("harness_failed", "volume_failed");
     }
+  }
+
+  /** In the command's own mount namespace, the device is one that cannot be mounted. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "campaign campaign.yaml --dry-run",
+        "trial --set=database.type=postgresql --set=fault.type=power-cut"
+      })
+  void machineWithoutFuseIsRefusedBeforeAnyTrial(String arguments, @TempDir Path directory)
+      throws IOException {
+    AdapterContractTest.assumeRunnable(List.of("database.type=postgresql", "fault.type=power-cut"));
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        "{faults: [power-cut], profiles: {main: {settings: {database.type: postgresql}}}}");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "unshare",
+                "--mount",
+                "--map-root-user",
+                "sh",
+                "-c",
+                "mount --no-mtab --bind /dev/null /dev/fuse && exec \"$@\" --output=out",
+                "sh"));
+    command.addAll(LossmeterProcess.buildLauncher());
+    command.addAll(List.of(arguments.split(" ", -1)));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+
+    assertThatThrownBy(() -> Commands.runProcess(builder, "lossmeter"))
+        .hasMessageContainingAll("code 2", "power-cut for database.type postgresql needs FUSE");
   }
 
   /** {@code ProcessHandle.info} truncates a long command line. */
