@@ -94,6 +94,11 @@ public final class ExampleAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean blocksDuringFsync() {
+    return true;
+  }
+
+  @Override
   public WriteClient createWriteClient(AdapterContext context) {
     boolean async = context.plan().settings().replication().mode() == ReplicationMode.ASYNC;
     return new RespWriteClient(

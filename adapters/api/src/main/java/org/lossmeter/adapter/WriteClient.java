@@ -3,6 +3,7 @@ package org.lossmeter.adapter;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.recording.history.ProbeReply;
 
 /** Opens load connections. All calls and callbacks are on the given event loop. */
 public interface WriteClient extends AutoCloseable {
@@ -12,6 +13,22 @@ public interface WriteClient extends AutoCloseable {
    * that no retry can succeed for another reason.
    */
   CompletableFuture<WriteConnection> connect(String node, EventLoop loop, WriteListener listener);
+
+  /**
+   * Returns an unconnected probe that takes the route of {@link #connect}. With the default, which
+   * has no evidence, a round is inconclusive if its commits wait for over 500 ms.
+   */
+  default AdmissionProbe createProbe(String node, EventLoop loop) {
+    return new AdmissionProbe() {
+      @Override
+      public CompletableFuture<Result> sendProbe() {
+        return CompletableFuture.completedFuture(new Result(ProbeReply.ERROR));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
 
   /**
    * Returns how long the primary collects writes before it commits them, or zero if it starts at

@@ -17,8 +17,7 @@ import org.lossmeter.recording.file.PackedTable;
 import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
 import org.lossmeter.recording.file.SampleTable;
-import org.lossmeter.recording.history.LoadSample;
-import org.lossmeter.recording.history.ProbeSample;
+import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.recording.observation.Observations;
 
 /** Reads a committed recording. It decodes only bytes whose checksum it has verified. */
@@ -113,18 +112,14 @@ public final class RecordingReader {
   private TrialRecord readCurrentTrial() throws IOException {
     TrialRecord trial = readTrial(TrialRecord.class);
     Observations observed = trial.observations();
-    return observed == null
-        ? trial
-        : trial.withObservations(
-            observed
-                .withLoadSamples(readSamples(Manifest.LOAD_SAMPLES, LoadSample.class))
-                .withProbeSamples(readSamples(Manifest.PROBE_SAMPLES, ProbeSample.class)));
-  }
-
-  private <T> List<T> readSamples(String fileName, Class<T> type) throws IOException {
-    return manifest.listFiles().contains(fileName)
-        ? decodeFile(fileName, content -> SampleTable.decode(content, type))
-        : List.of();
+    if (observed == null || !manifest.listFiles().contains(Manifest.SAMPLES)) {
+      return trial;
+    }
+    return decodeFile(
+        Manifest.SAMPLES,
+        content ->
+            trial.withObservations(
+                observed.replaceSamples(SampleTable.decode(content, RoundSamples.class))));
   }
 
   private Outcomes readOutcomes() throws IOException {

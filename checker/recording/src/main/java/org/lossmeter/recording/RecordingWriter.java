@@ -19,7 +19,9 @@ import org.lossmeter.recording.file.PackedTable;
 import org.lossmeter.recording.file.ReadTable;
 import org.lossmeter.recording.file.RecordingTables;
 import org.lossmeter.recording.file.SampleTable;
+import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoundObservation;
 
 /**
  * Writes a recording in two steps. {@link #writeFiles} stages the data; {@link #commit} adds {@code
@@ -99,18 +101,17 @@ public final class RecordingWriter {
     return files;
   }
 
-  /** Adds the tables of the samples to {@code files}, and returns {@code trial} without them. */
+  /** Adds the table of the samples to {@code files}, and returns {@code trial} without them. */
   private static TrialRecord extractSamples(TrialRecord trial, Map<String, StreamedContent> files) {
     Observations observed = trial.observations();
     if (observed == null) {
       return trial;
     }
-    if (!observed.loadSamples().isEmpty()) {
-      files.put(Manifest.LOAD_SAMPLES, SampleTable.encode(observed.loadSamples()));
+    List<RoundSamples> samples = observed.rounds().stream().map(RoundObservation::samples).toList();
+    if (samples.stream().allMatch(RoundSamples.NONE::equals)) {
+      return trial;
     }
-    if (!observed.probeSamples().isEmpty()) {
-      files.put(Manifest.PROBE_SAMPLES, SampleTable.encode(observed.probeSamples()));
-    }
-    return trial.withObservations(observed.withLoadSamples(List.of()).withProbeSamples(List.of()));
+    files.put(Manifest.SAMPLES, SampleTable.encode(samples));
+    return trial.withObservations(observed.removeSamples());
   }
 }

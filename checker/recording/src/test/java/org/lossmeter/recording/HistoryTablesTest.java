@@ -14,7 +14,9 @@ import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.history.LoadSample;
 import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.history.ProbeSample;
+import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoundObservation;
 
 class HistoryTablesTest {
   private static final AckOrigin FIRST = new AckOrigin("a", "process,1", "");
@@ -63,10 +65,13 @@ class HistoryTablesTest {
 
   @Test
   void storesSamplesOutsideTrialJson() throws IOException {
-    LoadSample load = new LoadSample("worker-1", 9, 5, 4, 1, 0, 0, Map.of("a", 3L), Map.of());
+    LoadSample load = new LoadSample("worker-1", 9, 109, 5, 4, 1, Map.of("a", 3L), false);
     ProbeSample probe = new ProbeSample("worker-1", "a", 10, 12, ProbeReply.ADMITTED, 1);
+    RoundSamples samples =
+        new RoundSamples(109, List.of(load, load), List.of(probe), List.of(), Map.of("lag", 5L));
     Observations observed =
-        Observations.NONE.withLoadSamples(List.of(load, load)).withProbeSamples(List.of(probe));
+        Observations.NONE.withRounds(
+            List.of(RoundObservation.NONE, RoundObservation.NONE.withSamples(samples)));
 
     assertThat(writeAndRead(observed).trial().observations()).isEqualTo(observed);
     assertThat(directory.resolve("trial.json")).content().doesNotContain("worker-1");

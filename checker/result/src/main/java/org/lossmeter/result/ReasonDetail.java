@@ -66,10 +66,10 @@ public enum ReasonDetail {
   NO_OLD_PRIMARY(Reason.INSUFFICIENT_ACKS, "no primary was observed before the fault"),
   IDLE_BEFORE_EXTERNAL_STEP(
       Reason.INSUFFICIENT_ACKS,
-      "%s was not seen to acknowledge the load until the external step took effect"),
+      "no write was seen to reach %s for %,d ms around the external step '%s'; a hook that cuts off only the clients must print the line 'applied' when it has done so"),
   IDLE_AT_STEP(
       Reason.INSUFFICIENT_ACKS,
-      "no write was seen to reach the primary at step '%s', although no step blocked its clients"),
+      "no write was seen to reach %s for %,d ms at step '%s', although no step blocked its clients"),
   IDLE_UNTIL_DELIVERY(
       Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until a machine responded at step '%s'"),
   UNMARKED_CLIENTS(

@@ -24,6 +24,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 
@@ -75,6 +76,13 @@ public record TrialResult(
 
   /** The most loss windows that the result of several rounds lists. */
   public static final int MAX_LISTED_WINDOWS = 10_000;
+
+  public TrialResult {
+    Observations observed = trial == null ? null : trial.observations();
+    if (trial != null && observed != null) {
+      trial = trial.withObservations(observed.removeSamples());
+    }
+  }
 
   /**
    * The result of one injection of the fault. The rounds' counts sum to the trial's.

@@ -2,6 +2,7 @@ package org.lossmeter.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.control.Credentials;
+import org.lossmeter.process.EventLog;
+import org.lossmeter.process.Uptime;
 
 class HookTest extends AgentFixture {
   private Path log;
@@ -26,6 +30,7 @@ class HookTest extends AgentFixture {
         hooks:
           print: [printenv, LOSSMETER_TARGETS]
           relative: [./hook, ./argument]
+          report: [sh, -c, "echo not applied; echo applied; exec sleep 300"]
           fail: [sh, -c, exit 3]
           hang: [sh, -c, "echo $$; exec sleep 300"]
         """);
@@ -39,6 +44,28 @@ class HookTest extends AgentFixture {
     api.runHook(ATTEMPT_ID, "print", Map.of("targets", "a; $(echo b)")).join();
 
     assertThat(log).hasContent("a; $(echo b)");
+  }
+
+  @Test
+  void recordsOnlyTheReportOfARunningHook() throws IOException {
+    api.runHook(ATTEMPT_ID, "print", Map.of("step", "first", "targets", "not applied")).join();
+    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, "report", Map.of("step", "second"));
+
+    await().until(() -> !listReportedSteps().isEmpty());
+    api.runHook(ATTEMPT_ID, "print", Map.of("step", "third", "targets", "other")).join();
+
+    assertThat(listReportedSteps()).containsExactly("second");
+    assertThat(result).isNotDone();
+  }
+
+  private List<String> listReportedSteps() throws IOException {
+    Path file = getRuntimeDirectory(SHELL).resolve(EventLog.FILE_NAME);
+    return EventLog.parseEvents(
+            Files.exists(file) ? Files.readString(file) : "", Uptime.readClock())
+        .stream()
+        .filter(event -> event.kind().equals(HookReport.EVENT_KIND))
+        .map(event -> event.details().get(HookReport.STEP))
+        .toList();
   }
 
   @Test

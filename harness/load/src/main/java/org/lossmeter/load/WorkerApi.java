@@ -18,6 +18,12 @@ public interface WorkerApi {
    */
   CompletableFuture<Void> setRateSchedule(RateSchedule schedule);
 
+  /**
+   * Returns the load samples and probe samples that ended at most {@code maxAgeMillis} ago. With
+   * {@code endPeriod}, they cover the time until now.
+   */
+  CompletableFuture<WorkerSamples> listSamples(long maxAgeMillis, boolean endPeriod);
+
   /** Completes when a client next receives an ack from {@code node}. */
   CompletableFuture<Void> awaitAck(String node);
 

@@ -14,6 +14,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.SamplesBuilder;
 
 /** The observations of a trial that kills its primary after 30 s and reads at 60 s. */
 final class SyntheticObservations {
@@ -23,14 +24,15 @@ final class SyntheticObservations {
     String newPrimary = kind.getNewPrimary();
     RoundObservation round =
         new RoundObservation(
-            List.of(createKill("database-1", 30_000)),
-            true,
-            30_010L,
-            createLoad(25_000, "database-1"),
-            createLoad(30_000, "database-1"),
-            createLoad(34_000, newPrimary),
-            createLoad(60_000, newPrimary),
-            new ReadObservation(newPrimary, 60_000, 61_000));
+                List.of(createKill("database-1", 30_000)),
+                true,
+                30_010L,
+                createLoad(25_000, "database-1"),
+                createLoad(30_000, "database-1"),
+                createLoad(34_000, newPrimary),
+                createLoad(60_000, newPrimary),
+                new ReadObservation(newPrimary, 60_000, 61_000))
+            .withSamples(SamplesBuilder.STEADY);
     List<ServerObservation> servers =
         Stream.of("database-1", "database-3").map(node -> server.withNode(node)).toList();
     long sentCount = kind == SyntheticAttempt.SHORTFALL ? 55_000 : 60_000;

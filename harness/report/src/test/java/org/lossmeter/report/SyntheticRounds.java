@@ -25,6 +25,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.rules.trial.SamplesBuilder;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
 
@@ -121,20 +122,21 @@ final class SyntheticRounds {
     reads.put(readName, new ReadRows(RowScan.of(rows), RowScan.of(rows)));
     rounds.add(
         new RoundObservation(
-            List.of(SyntheticObservations.createKill(oldPrimary, faultMillis)),
-            true,
-            faultMillis + 10,
-            createLoad(faultMillis - 5_000),
-            createLoad(faultMillis),
-            createLoad(promotionMillis),
-            createLoad(readMillis),
-            new ReadObservation(
-                newPrimary,
-                readMillis,
-                readMillis + 100,
-                readName,
-                number == 1 ? null : Marker.formatReadName(number - 1, 1),
-                present.getCardinality() - rows.getCardinality())));
+                List.of(SyntheticObservations.createKill(oldPrimary, faultMillis)),
+                true,
+                faultMillis + 10,
+                createLoad(faultMillis - 5_000),
+                createLoad(faultMillis),
+                createLoad(promotionMillis),
+                createLoad(readMillis),
+                new ReadObservation(
+                    newPrimary,
+                    readMillis,
+                    readMillis + 100,
+                    readName,
+                    number == 1 ? null : Marker.formatReadName(number - 1, 1),
+                    present.getCardinality() - rows.getCardinality()))
+            .withSamples(SamplesBuilder.STEADY));
   }
 
   /** Returns the round's writes that its new primary has. */

@@ -35,7 +35,8 @@ public record RoundSchedule(TrialSettings settings) {
   /** A worker is a peer of link steps, and has a checkpoint in each read. */
   private static final int DECISION_BYTES_PER_WORKER_STEP = 3;
 
-  private static final int DECISION_BYTES_PER_WORKER = 20;
+  /** Mostly its samples. */
+  private static final int DECISION_BYTES_PER_WORKER = 300;
 
   /**
    * Spreads the rounds evenly from {@code fault.at} to the end of the load. {@code round} counts

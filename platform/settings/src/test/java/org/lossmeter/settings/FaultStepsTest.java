@@ -19,7 +19,9 @@ class FaultStepsTest {
   @ParameterizedTest
   @FieldSource("org.lossmeter.settings.reader.FaultReader#PRESETS")
   void referenceStepOfPresetTargetsThePrimary(String preset) {
-    TrialSettings settings = loadOverrides("fault.type=" + preset, "load.workers=1");
+    TrialSettings settings =
+        loadOverrides(
+            "fault.type=" + preset, "load.workers=" + (preset.equals("split-brain") ? 2 : 1));
 
     assertThat(
             new TargetBinding(settings, "database-2").resolveTargets(findReferenceStep(settings)))
@@ -115,6 +117,18 @@ class FaultStepsTest {
         () -> loadOverrides("load.workers=1", "harness_faults={at: 1s, steps: " + steps + "}"),
         "harness_faults",
         expectedCause);
+  }
+
+  @Test
+  void refusesASplitBrainWithOneWorker() {
+    for (int roundCount : new int[] {1, 3}) {
+      assertRefused(
+          () ->
+              loadOverrides(
+                  "fault.type=split-brain", "load.workers=1", "fault.count=" + roundCount),
+          "split-brain",
+          "set load.workers to 2 or more");
+    }
   }
 
   @Test

@@ -42,7 +42,7 @@ class RoundDrawTest {
             "replication.mode=sync",
             "database.group_commit_interval=1s",
             "load.timeout=50ms",
-            "load.workers=1",
+            preset.equals("split-brain") ? "load.workers=2" : "load.workers=1",
             "load.rate=1")) {
       assertThat(
               drawRounds(

@@ -29,10 +29,14 @@ class RoundScheduleTest {
     assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
   }
 
-  /** Rounds of eight steps took 6.1 KB each with 2 workers, and 31 bytes per further one. */
+  /**
+   * Rounds of eight steps took 6.1 KB each with 2 workers, and 31 bytes per further one. Samples
+   * add 230 bytes per worker.
+   */
   @ParameterizedTest
-  @CsvSource({"2, 6100", "30, 7000", "1000, 37000"})
-  void acceptedRoundsFitIntoTheLedger(int workerCount, long measuredRoundBytes) {
+  @CsvSource({"2, 6560, 520", "30, 13900, 437", "1000, 267000, 22"})
+  void acceptedRoundsFitIntoTheLedger(
+      int workerCount, long measuredRoundBytes, long expectedCount) {
     List<String> steps =
         new ArrayList<>(Collections.nCopies(7, "{action: link-stall, target: primary}"));
     steps.add("{name: fault, action: power-cut, target: primary}");
@@ -42,11 +46,10 @@ class RoundScheduleTest {
                 "load.clients=1000",
                 "load.workers=" + workerCount,
                 "fault.steps=" + steps,
-                "fault.count=120"));
+                "fault.count=20"));
 
     assertThat(schedule.estimateMaxCount() * measuredRoundBytes).isLessThanOrEqualTo(7L << 20);
-    assertThat(schedule.estimateMaxCount())
-        .isEqualTo(workerCount == 1000 ? 143 : (7L << 20) / (3 * 1_500 + 8 * 1_200));
+    assertThat(schedule.estimateMaxCount()).isEqualTo(expectedCount);
   }
 
   @Test

@@ -109,7 +109,7 @@ class SettingsPropertiesTest {
                 "load.writes=200_000_000",
                 "load.stages=[{duration: 3s}, {duration: 1m, rate: 600000}]"),
             Arbitraries.of(
-                "load.clients=1",
+                "load.clients=2",
                 "load.tap=localhost:8080",
                 "load.payload_bytes=[8, {bytes: 1024, weight: 5%}]"),
             Arbitraries.of(

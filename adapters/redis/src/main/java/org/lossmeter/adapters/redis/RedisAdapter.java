@@ -160,6 +160,11 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean blocksDuringFsync() {
+    return true;
+  }
+
+  @Override
   public WriteClient createWriteClient(AdapterContext context) {
     return new RedisWriteClient(context);
   }

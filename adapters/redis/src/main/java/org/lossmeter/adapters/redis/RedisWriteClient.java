@@ -1,19 +1,25 @@
 package org.lossmeter.adapters.redis;
 
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.NodeResolver;
+import org.lossmeter.adapters.resp.RespAdmissionProbe;
 import org.lossmeter.adapters.resp.RespDialect;
 import org.lossmeter.adapters.resp.RespWriteConnection;
 import org.lossmeter.network.Dialer;
+import org.lossmeter.network.ReplyDelivery;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -83,13 +89,19 @@ final class RedisWriteClient implements WriteClient {
 
   private CompletableFuture<WriteConnection> openConnection(
       String node, EventLoop loop, WriteListener listener) {
-    return RespWriteConnection.connect(
-        (handler, delivery) ->
-            dialer.connectClient(
-                node, loop, tls == null ? handler : tls.wrapHandler(node, handler), delivery),
-        dialect,
-        resolver,
-        listener);
+    return RespWriteConnection.connect(createConnector(node, loop), dialect, resolver, listener);
+  }
+
+  @Override
+  public AdmissionProbe createProbe(String node, EventLoop loop) {
+    return new RespAdmissionProbe(createConnector(node, loop), dialect, resolver);
+  }
+
+  private BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> createConnector(
+      String node, EventLoop loop) {
+    return (handler, delivery) ->
+        dialer.connectClient(
+            node, loop, tls == null ? handler : tls.wrapHandler(node, handler), delivery);
   }
 
   @Override

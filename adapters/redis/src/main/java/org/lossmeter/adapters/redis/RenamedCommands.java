@@ -34,7 +34,17 @@ final class RenamedCommands {
 
   private static final List<String> HARNESS_COMMANDS =
       List.of(
-          "AUTH", "GET", "LLEN", "LRANGE", "REPLICAOF", "RPUSH", "SCAN", "SET", "WAIT", "WAITAOF");
+          "AUTH",
+          "GET",
+          "LLEN",
+          "LPUSHX",
+          "LRANGE",
+          "REPLICAOF",
+          "RPUSH",
+          "SCAN",
+          "SET",
+          "WAIT",
+          "WAITAOF");
 
   private static final String DIRECTIVE = "rename-command";
 

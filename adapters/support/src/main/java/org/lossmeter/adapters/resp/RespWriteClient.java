@@ -3,6 +3,7 @@ package org.lossmeter.adapters.resp;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
@@ -28,6 +29,12 @@ public record RespWriteClient(Dialer dialer, RespDialect dialect, Duration group
         dialect,
         null,
         listener);
+  }
+
+  @Override
+  public AdmissionProbe createProbe(String node, EventLoop loop) {
+    return new RespAdmissionProbe(
+        (handler, delivery) -> dialer.connectClient(node, loop, handler, delivery), dialect, null);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
@@ -104,6 +105,17 @@ public final class SqlWriteClient implements WriteClient {
           openConnections.remove(connection);
         });
     return connected;
+  }
+
+  @Override
+  public AdmissionProbe createProbe(String node, EventLoop loop) {
+    return new SqlAdmissionProbe(
+        dialer.getPlan(),
+        dialect,
+        () -> connector.openConnection(node, CONNECT_TIMEOUT),
+        () -> createSocket(node),
+        session -> locateNode(node, session),
+        loop);
   }
 
   @Override

@@ -50,11 +50,8 @@ public final class Manifest {
   /** Listed only by a recording whose acks have origins. */
   public static final String ORIGINS = "origins.csv";
 
-  /** Listed only by a recording with load samples. */
-  public static final String LOAD_SAMPLES = "load-samples.jsonl.gz";
-
-  /** Listed only by a recording with admission probes. */
-  public static final String PROBE_SAMPLES = "probe-samples.jsonl.gz";
+  /** One line per round. Listed only by a recording with samples. */
+  public static final String SAMPLES = "samples.jsonl.gz";
 
   /** The files that a manifest without {@link #PACKED} lists, sorted by name. */
   public static final List<String> LISTED_FILES =
@@ -97,7 +94,7 @@ public final class Manifest {
         && requiredFiles.remove(PACKED)) {
       requiredFiles.add(MARKERS);
     }
-    requiredFiles.removeAll(Set.of(READS, BALANCES, PLANTED, ORIGINS, LOAD_SAMPLES, PROBE_SAMPLES));
+    requiredFiles.removeAll(Set.of(READS, BALANCES, PLANTED, ORIGINS, SAMPLES));
     if (!requiredFiles.equals(Set.copyOf(LISTED_FILES))) {
       throw new DamagedRecordingException(
           FILE_NAME + " lists " + digestsByFile.keySet() + ", expected " + LISTED_FILES);

@@ -7,13 +7,16 @@ public enum ProbeReply {
   /** The server accepted the write. */
   @JsonProperty("admitted")
   ADMITTED,
-  /** The server replied that it accepts no writes, for example because it is not the primary. */
+  /** The server accepts no writes: it is no primary, is handing over, or has too few replicas. */
   @JsonProperty("refused")
   REFUSED,
+  /** The server, or a router before it, refused or closed the connection. */
+  @JsonProperty("disconnected")
+  DISCONNECTED,
   /** No reply arrived. */
   @JsonProperty("silent")
   SILENT,
-  /** A permission or connection-limit error, which is no evidence. */
+  /** Any other error, such as that of a permission or a connection limit, which is no evidence. */
   @JsonProperty("error")
   ERROR
 }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,11 +13,7 @@ import java.util.TreeMap;
  *
  * @param scheduled the writes that were due from the window's start on
  * @param offered those of them for which the harness was ready
- * @param outageMillis the most load that it did not offer in about 2 s after the first injection
  * @param delays the steps that ran over 500 ms late, by name
- * @param stalledSteps the steps at or after which {@code conditions} discarded the replies of every
- *     client that reached the primary
- * @param idleSteps the steps at which the primary acknowledged nothing, without an observed cause
  * @param limitRefusalCount the load connections that it closed after the first injection to keep a
  *     server's last connections free
  */
@@ -26,13 +21,8 @@ import java.util.TreeMap;
 public record HarnessObservation(
     long scheduled,
     long offered,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long outageMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Delay> delays,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> stalledSteps,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> idleSteps,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long limitRefusalCount)
     implements HarnessObservationBuilder.With {
   /**
@@ -42,7 +32,5 @@ public record HarnessObservation(
 
   public HarnessObservation {
     delays = Collections.unmodifiableMap(new TreeMap<>(delays));
-    stalledSteps = List.copyOf(stalledSteps);
-    idleSteps = List.copyOf(idleSteps);
   }
 }

@@ -17,14 +17,6 @@ public record LoadInterval(LoadObservation start, LoadObservation end) {
     return countIncrease(counters -> counters.countAcknowledgedBy(node));
   }
 
-  /** Returns the milliseconds of the scheduled load that the harness did not offer. */
-  public long computeDroppedMillis() {
-    long droppedCount = Math.max(0, countIncrease(LoadObservation::countDropped));
-    return countIncrease(LoadObservation::millis)
-        * droppedCount
-        / Math.max(1, countIncrease(LoadObservation::scheduled));
-  }
-
   /** Returns the milliseconds of the scheduled load that {@code node} did not acknowledge. */
   public long computeIdleMillis(String node) {
     long missingCount = countExpectedAcks() - countAcks(node);

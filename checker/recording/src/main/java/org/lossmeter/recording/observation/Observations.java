@@ -1,15 +1,14 @@
 package org.lossmeter.recording.observation;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.soabase.recordbuilder.core.RecordBuilder;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.fact.ProcessGraph;
-import org.lossmeter.recording.history.LoadSample;
-import org.lossmeter.recording.history.ProbeSample;
+import org.lossmeter.recording.history.RoundSamples;
 
 /**
  * What the controller saw during one attempt, without conclusions. Every time is in milliseconds
@@ -28,8 +27,6 @@ import org.lossmeter.recording.history.ProbeSample;
  * @param topology null in format 2, for which {@link Format2Facts} derives it
  * @param interrupted whether the coordinator's request to stop ended the load early
  * @param roundsFailure null unless a failed operation ended the rounds
- * @param loadSamples each worker's samples, in the order of their times. Like {@code probeSamples},
- *     a stored recording holds them in a table of their own
  */
 @RecordBuilder
 public record Observations(
@@ -44,11 +41,7 @@ public record Observations(
     @Nullable String earlyEnd,
     @Nullable ProcessGraph topology,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted,
-    @Nullable RoundsFailure roundsFailure,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<LoadSample> loadSamples,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<ProbeSample> probeSamples)
+    @Nullable RoundsFailure roundsFailure)
     implements ObservationsBuilder.With {
   public static final Observations NONE =
       new Observations(
@@ -70,39 +63,6 @@ public record Observations(
     servers = List.copyOf(servers);
     finalServers = List.copyOf(finalServers);
     Objects.requireNonNull(totalLoad, "totalLoad");
-    loadSamples = List.copyOf(loadSamples);
-    probeSamples = List.copyOf(probeSamples);
-  }
-
-  /** Creates observations without samples. */
-  public Observations(
-      List<RoleObservation> roles,
-      List<RoundObservation> rounds,
-      List<StepObservation> harnessSteps,
-      List<UnplannedFault> unplannedFaults,
-      List<ServerObservation> servers,
-      List<ServerObservation> finalServers,
-      boolean rateMeasured,
-      LoadObservation totalLoad,
-      @Nullable String earlyEnd,
-      @Nullable ProcessGraph topology,
-      boolean interrupted,
-      @Nullable RoundsFailure roundsFailure) {
-    this(
-        roles,
-        rounds,
-        harnessSteps,
-        unplannedFaults,
-        servers,
-        finalServers,
-        rateMeasured,
-        totalLoad,
-        earlyEnd,
-        topology,
-        interrupted,
-        roundsFailure,
-        List.of(),
-        List.of());
   }
 
   /** Creates observations as format 2 recorded them. */
@@ -134,6 +94,22 @@ public record Observations(
   /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */
   public RoundObservation getRound(int number) {
     return rounds.isEmpty() ? RoundObservation.NONE : rounds.get(number - 1);
+  }
+
+  /** {@code samples} has one element for each round. */
+  public Observations replaceSamples(List<RoundSamples> samples) {
+    if (samples.size() != rounds.size()) {
+      throw new IllegalArgumentException(
+          "found samples of " + samples.size() + " rounds; expected " + rounds.size());
+    }
+    return withRounds(
+        IntStream.range(0, rounds.size())
+            .mapToObj(index -> rounds.get(index).withSamples(samples.get(index)))
+            .toList());
+  }
+
+  public Observations removeSamples() {
+    return replaceSamples(Collections.nCopies(rounds.size(), RoundSamples.NONE));
   }
 
   /** Returns the later reports that differ from their node's report at set-up. */

@@ -59,6 +59,13 @@ public final class RoleIndex {
     return Collections.unmodifiableList(entries);
   }
 
+  /**
+   * Returns the observations after {@code afterMillis}, up to and including {@code untilMillis}.
+   */
+  public List<RoleObservation> listObservations(long afterMillis, long untilMillis) {
+    return timeline.listBetween(afterMillis, untilMillis).stream().map(Entry::role).toList();
+  }
+
   public Set<String> listNodes() {
     return Collections.unmodifiableSet(latest.keySet());
   }

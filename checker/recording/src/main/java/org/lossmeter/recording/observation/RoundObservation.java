@@ -8,11 +8,13 @@ import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.history.RoundSamples;
 
 /**
  * One injection of the trial's fault, up to the read that follows it. A null value was not
@@ -30,18 +32,14 @@ import org.lossmeter.recording.Marker;
  * @param read the read of the settled primary, which may be the final read in the last round
  * @param intermediateReads the reads of primaries before the cluster settled, in order
  * @param draw the variants, steps and targets that the round drew from the seed; no rule reads it
- * @param externalWindow if the first step is external, the load just before it took effect
  * @param restore what the restore after the round found and repaired
- * @param stepWindows if any step is external, the load just before each later injection took
- *     effect, by the step's name
- * @param droppedMillis how much of the load just before each injection the harness did not offer,
- *     by the step's name; null in format 3
  * @param deliveryMillis the time from the marker of each delayed injection until the machines of
  *     the primary and the targets responded, by the step's name. After the first injection, it
  *     includes the part of the pause before the marker
  * @param primariesVerified whether the rules verified every primary but {@code unverifiedPrimaries}
  *     when the round ended; the workers' events behind that may have been lost since
  * @param harness null in format 3, and if the fault or its load window is incomplete
+ * @param samples a stored recording holds them in a table of their own
  */
 @RecordBuilder
 public record RoundObservation(
@@ -55,31 +53,40 @@ public record RoundObservation(
     @Nullable ReadObservation read,
     List<ReadObservation> intermediateReads,
     @Nullable JsonNode draw,
-    @Nullable LoadInterval externalWindow,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RestoreObservation> restore,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, LoadInterval> stepWindows,
-    @Nullable Map<String, Long> droppedMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Long> deliveryMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean primariesVerified,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<UnverifiedPrimary> unverifiedPrimaries,
-    @Nullable HarnessObservation harness)
+    @Nullable HarnessObservation harness,
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoSamples.class)
+        RoundSamples samples)
     implements RoundObservationBuilder.With {
   /** The round of an attempt that ended before its fault was due. */
   public static final RoundObservation NONE =
       new RoundObservation(List.of(), true, null, null, null, null, null, null);
 
+  /** Makes Jackson omit {@link RoundSamples#NONE}. */
+  record NoSamples() {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof NoSamples || RoundSamples.NONE.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+      return RoundSamples.NONE.hashCode();
+    }
+  }
+
   public RoundObservation {
+    samples = Objects.requireNonNullElse(samples, RoundSamples.NONE);
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
     unverifiedPrimaries = List.copyOf(unverifiedPrimaries);
     deliveryMillis = Collections.unmodifiableMap(new TreeMap<>(deliveryMillis));
-    stepWindows = Collections.unmodifiableMap(new TreeMap<>(stepWindows));
-    droppedMillis =
-        droppedMillis == null ? null : Collections.unmodifiableMap(new TreeMap<>(droppedMillis));
     intermediateReads = List.copyOf(intermediateReads);
   }
 
@@ -104,14 +111,12 @@ public record RoundObservation(
         read,
         List.of(),
         null,
-        null,
         List.of(),
-        Map.of(),
-        null,
         Map.of(),
         false,
         List.of(),
-        null);
+        null,
+        RoundSamples.NONE);
   }
 
   /** Appends {@code furtherSteps}, whose effects ended at {@code endMillis}. */

@@ -30,7 +30,7 @@ public record ClientAccess(ProcessGraph topology, String primary) {
     return step.hasImpact(Impact.LINK_OUTAGE, Impact.PAUSE) && step.lastsBeyond(millis);
   }
 
-  private boolean affectsPath(StepObservation step, String worker) {
+  boolean affectsPath(StepObservation step, String worker) {
     return mayStop(step, primary)
         || step.affectsLink(worker, primary)
         || topology.listServers(worker).stream()

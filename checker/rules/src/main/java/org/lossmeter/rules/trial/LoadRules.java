@@ -22,11 +22,8 @@ import org.lossmeter.result.Reasons;
 
 /** Decides whether a round's fault hit a primary under load. */
 public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
-  /** The load that a primary may leave unacknowledged before an external step takes effect. */
+  /** The longest time for which no load may reach a primary without an explanation. */
   public static final long MAX_IDLE_MILLIS = 500;
-
-  /** The least length of an element of {@code stepWindows} that can show an idle primary. */
-  public static final long STEP_WINDOW_MILLIS = MAX_IDLE_MILLIS + 1;
 
   /**
    * What {@link #MIN_OFFERED_PERCENT} permits in a fault of about 8 s, whatever the real length.
@@ -49,23 +46,6 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
     return ackCount * 100 < interval.countExpectedAcks() * MIN_ACK_PERCENT;
   }
 
-  /**
-   * Returns the latest time at which an external step may have partitioned the primary. The end of
-   * the acks is that time only if the election followed it after the detection timeout. Otherwise
-   * the primary may have been idle until the step's confirmation or, if acks followed that, until
-   * the election.
-   */
-  public static long estimatePartitionMillis(
-      long lastAckMillis, long confirmationMillis, long electionMillis, long detectionMillis) {
-    long impliedMillis = electionMillis - detectionMillis;
-    if (lastAckMillis - impliedMillis <= MAX_IDLE_MILLIS) {
-      return Math.max(lastAckMillis, impliedMillis);
-    }
-    return lastAckMillis - confirmationMillis <= MAX_IDLE_MILLIS
-        ? Math.max(lastAckMillis, Math.min(confirmationMillis, electionMillis))
-        : electionMillis;
-  }
-
   /** The primary must have acknowledged the writes between the window's marker and the step's. */
   void checkAcks(StepObservation firstStep) {
     LoadInterval window = findInterval(round.observed().faultStart()).orElse(null);
@@ -78,9 +58,6 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
       reasons.add(ReasonDetail.NO_EARLIER_ACK);
     }
     checkMarkedAcks(primary, firstStep, window);
-    if (firstStep.resolveProperties().external() && !hasAcksUntilExternalEffect(primary)) {
-      reasons.add(ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP, primary);
-    }
     List<StepObservation> injections =
         round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
     injections.stream()
@@ -89,11 +66,6 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
                 needsLoad(step)
                     || (step.equals(firstStep) && step.status() == StepObservation.Status.APPLIED))
         .forEach(step -> checkDelivery(step, window));
-    for (int index = 1; index < injections.size(); index++) {
-      new LaterStepLoad(this, injections.subList(0, index), injections.get(index))
-          .findIdlePrimary()
-          .ifPresent(node -> reasons.add(ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP, node));
-    }
   }
 
   /** A primary that an earlier step has stopped or replaced needs no load. */
@@ -151,7 +123,8 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
    */
   void checkHarness() {
     LoadInterval interval = findInterval(round.observed().promotion()).orElse(null);
-    if (interval == null) {
+    // A replaced controller lacks the counters of a worker process that had exited.
+    if (interval == null || interval.countIncrease(LoadObservation::countOffered) < 0) {
       reasons.add(ReasonDetail.LOAD_UNOBSERVED);
       return;
     }
@@ -168,28 +141,75 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         interval.countIncrease(LoadObservation::countOffered),
         interval.countIncrease(LoadObservation::scheduled),
         reasons);
-    checkOfferedUntilEffectsEnd(interval);
-    round.observed().steps().stream()
-        .filter(
-            step ->
-                needsLoad(step)
-                    && (isReferenceStep(step) || step.startMillis() <= interval.end().millis()))
-        .forEach(this::checkOfferedAtStep);
+    if (round.observed().findFirstInjection().isPresent()) {
+      checkSamples(interval);
+    }
   }
 
-  private void checkOfferedUntilEffectsEnd(LoadInterval untilPromotion) {
-    HarnessObservation harness = round.observed().harness();
-    if (harness == null
-        || hasOfferShortfall(
-            untilPromotion.countIncrease(LoadObservation::countOffered),
-            untilPromotion.countIncrease(LoadObservation::scheduled))) {
+  private void checkSamples(LoadInterval untilPromotion) {
+    RoundLoad load =
+        RoundLoad.of(
+            round.rounds().recording.trial(), facts, round.observed(), round.rounds().hookReports);
+    OfferRule offers = new OfferRule(load);
+    checkOfferedUntilEffectsEnd(untilPromotion, offers);
+    for (StepObservation step : round.observed().steps()) {
+      if (needsLoad(step)
+          && (isReferenceStep(step) || step.startMillis() <= untilPromotion.end().millis())
+          && checkOfferedAtStep(step, offers)) {
+        checkAdmission(step, load);
+      }
+    }
+  }
+
+  private void checkOfferedUntilEffectsEnd(LoadInterval untilPromotion, OfferRule offers) {
+    if (hasOfferShortfall(
+        untilPromotion.countIncrease(LoadObservation::countOffered),
+        untilPromotion.countIncrease(LoadObservation::scheduled))) {
       return;
     }
-    if (harness.outageMillis() > MAX_OUTAGE_MILLIS) {
-      reasons.add(ReasonDetail.LOAD_OUTAGE, harness.outageMillis());
-    } else {
+    long outageMillis = offers.computeOutageMillis();
+    HarnessObservation harness = round.observed().harness();
+    if (outageMillis > MAX_OUTAGE_MILLIS) {
+      reasons.add(ReasonDetail.LOAD_OUTAGE, outageMillis);
+    } else if (harness != null) {
       checkOffered(harness.offered(), harness.scheduled(), reasons);
     }
+  }
+
+  /**
+   * Returns whether the harness offered the load at {@code step}. The average over a long fault
+   * hides an outage at one step, in which the replicas catch up.
+   */
+  private boolean checkOfferedAtStep(StepObservation step, OfferRule offers) {
+    long droppedMillis = offers.computeDroppedMillis(step);
+    // checkAcks() describes missing markers of the first injection.
+    boolean unmarked =
+        round.getMarkers(step.name()).isEmpty()
+            && !round.observed().findFirstInjection().equals(Optional.of(step));
+    if (offers.wereRepliesStalled(step)) {
+      reasons.add(ReasonDetail.REPLIES_STALLED, step.name());
+    } else if (droppedMillis > MAX_DROPPED_MILLIS) {
+      reasons.add(ReasonDetail.LOAD_DROPPED_AT_STEP, droppedMillis, step.name());
+    } else if (unmarked) {
+      reasons.add(ReasonDetail.STEP_LOAD_UNOBSERVED, step.name());
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private void checkAdmission(StepObservation step, RoundLoad load) {
+    new AdmissionRule(load)
+        .findSilence(step)
+        .ifPresent(
+            silence ->
+                reasons.add(
+                    step.resolveProperties().external()
+                        ? ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP
+                        : ReasonDetail.IDLE_AT_STEP,
+                    silence.node(),
+                    silence.millis(),
+                    step.name()));
   }
 
   private boolean isReferenceStep(StepObservation step) {
@@ -201,26 +221,6 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         && step.injectsFault()
         && (isReferenceStep(step)
             || (step.mayCauseElection() && !step.hasImpact(ActionProperties.Impact.RESUMPTION)));
-  }
-
-  /** The average over a long fault hides an outage at one step, in which the replicas catch up. */
-  private void checkOfferedAtStep(StepObservation step) {
-    Map<String, Long> droppedByStep = round.observed().droppedMillis();
-    Long droppedMillis = droppedByStep == null ? Long.valueOf(0) : droppedByStep.get(step.name());
-    // checkAcks() describes missing markers of the first injection.
-    boolean unmarked =
-        round.getMarkers(step.name()).isEmpty()
-            && !round.observed().findFirstInjection().equals(Optional.of(step));
-    HarnessObservation harness = round.observed().harness();
-    if (harness != null && harness.stalledSteps().contains(step.name())) {
-      reasons.add(ReasonDetail.REPLIES_STALLED, step.name());
-    } else if (droppedMillis != null && droppedMillis > MAX_DROPPED_MILLIS) {
-      reasons.add(ReasonDetail.LOAD_DROPPED_AT_STEP, droppedMillis, step.name());
-    } else if (droppedMillis == null || unmarked) {
-      reasons.add(ReasonDetail.STEP_LOAD_UNOBSERVED, step.name());
-    } else if (harness != null && harness.idleSteps().contains(step.name())) {
-      reasons.add(ReasonDetail.IDLE_AT_STEP, step.name());
-    }
   }
 
   static void checkOffered(long offered, long scheduled, Reasons reasons) {
@@ -255,12 +255,6 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
           millis,
           MIN_ACK_PERCENT);
     }
-  }
-
-  /** An external step takes effect at any time after its marker. */
-  private boolean hasAcksUntilExternalEffect(String primary) {
-    LoadInterval external = round.observed().externalWindow();
-    return external != null && external.computeIdleMillis(primary) <= MAX_IDLE_MILLIS;
   }
 
   /** A slow link can keep every write from the primary, as an outage does. */

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Timeline;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -66,6 +67,7 @@ public final class Rounds {
   final List<Read> reads = new ArrayList<>();
   final Disappearances disappearances;
   final List<Event> agentPauses;
+  final Timeline<Event> hookReports;
 
   final RoundOrigins origins;
 
@@ -81,6 +83,7 @@ public final class Rounds {
     history = new RoleHistory(recorded.roles());
     observations = TrailingRound.appendRound(recorded, history);
     markers = recording.indexMarkers();
+    hookReports = RoundLoad.indexHookReports(recording.events());
     agentPauses =
         recording.events().stream()
             .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -31,8 +29,8 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.observation.HarnessObservation;
-import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
@@ -43,6 +41,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.SamplesBuilder.State;
 
 /** Each test removes one piece of evidence from a failover that supports zero loss. */
 class EvidenceRulesTest {
@@ -68,11 +67,8 @@ class EvidenceRulesTest {
   private boolean requiresFailover = true;
   private boolean restartAsPrimary;
   private String databaseType = "";
-  private @Nullable LoadInterval externalWindow = createExternalWindow(500);
-  private Map<String, LoadInterval> stepWindows = Map.of("fault", createExternalWindow(0));
 
-  private @Nullable Map<String, Long> droppedMillis;
-
+  private final SamplesBuilder samples = new SamplesBuilder();
   private Map<String, Long> deliveryMillis = Map.of();
   private @Nullable HarnessObservation harness;
 
@@ -210,19 +206,6 @@ class EvidenceRulesTest {
     assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 250, false", "0, 251, true", "0, , true", "900, 0, false"})
-  void harnessMustOfferTheLoadAtEachStepThatCanCauseTheFailover(
-      long droppedAtLagMillis, Long droppedAtFaultMillis, boolean expected) {
-    addEarlierStep("apply-stall", List.of(OTHER), "signal");
-    droppedMillis = new HashMap<>(Map.of("first", droppedAtLagMillis));
-    if (droppedAtFaultMillis != null) {
-      droppedMillis.put("fault", droppedAtFaultMillis);
-    }
-
-    assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
-  }
-
   /** The write between the step's markers stands for 1 ms of the load. */
   @ParameterizedTest
   @CsvSource({"500, 6000, false", "501, 6000, true", "501, 6001, false"})
@@ -330,108 +313,96 @@ class EvidenceRulesTest {
     assertThat(findReasons()).containsKey(Reason.UNREAD_PRIMARY);
   }
 
-  @Test
-  void externalStepNeedsAcksUntilItsEffect() {
-    steps.set(0, createStep("fault", "external", 6_000, List.of()));
-    assertThat(findReasons()).isEmpty();
-
-    externalWindow = createExternalWindow(501);
-    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
-
-    externalWindow = null;
-    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
-  }
-
   @ParameterizedTest
-  @CsvSource({"external, external", "apply-stall, external", "external, signal"})
-  void laterStepNeedsAcksIfAnExternalStepDelayedIt(String firstAction, String secondAction) {
-    addEarlierStep(firstAction, List.of(OTHER), secondAction);
-    stepWindows = Map.of();
-    assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+  @CsvSource({"250, DROPPED, false", "251, DROPPED, true", "600, MISSING, true"})
+  void harnessMustOfferTheLoadAtEachStepThatCanCauseTheFailover(
+      long droppedMillis, State state, boolean expected) {
+    addEarlierStep("apply-stall", List.of(OTHER), "signal");
+    samples.setState(6_050 - droppedMillis, 6_050, state);
 
-    setStepWindow("fault", 600, 1);
-    assertThat(findReasons()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "500, 0, false",
-    "501, 0, true",
-    "1000, 1, false",
-    "1001, 1, true",
-    "3000, 2500, false"
-  })
-  void primaryIsIdleWithoutARecentAck(long millis, long ackCount, boolean idle) {
-    addEarlierStep("external", List.of(OTHER), "external");
-    setStepWindow("fault", millis, ackCount);
-    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 6999, false", "2, 7000, true", "1, 6999, true"})
-  void primaryMayBeIdleWhileItIsCutOffFromEveryReplica(
-      int replicaCount, long effectMillis, boolean idle) {
-    addEarlierStep("link-stall", List.of(OTHER, NEW).subList(0, replicaCount), "external");
-    setStepWindow("fault", effectMillis, 0);
-    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, false", "1, true"})
-  void primaryMayBeIdleWhileEveryReplicaIsPaused(int replicaCount, boolean idle) {
-    List<String> replicas = List.of(OTHER, NEW).subList(0, replicaCount);
-    addEarlierStep("signal", replicas, "external");
-    ActionProperties pause =
-        new ActionProperties(ActionProperties.Impact.PAUSE, ActionProperties.Evidence.PROCESSES);
-    steps.set(
-        0,
-        new StepObservation(
-            "first",
-            "signal",
-            replicas,
-            List.of(),
-            6_000,
-            7_000L,
-            StepObservation.Status.APPLIED,
-            "",
-            steps.get(0).effects(),
-            pause));
-    setStepWindow("fault", 6_999, 0);
-    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"6050, 6000, false", "6050, 6010, true", "6200, 6010, false", "9500, 6010, false"})
-  void stepAfterTheRemovalOfThePrimaryNeedsNoAcks(long millis, long lastAck, boolean idle) {
-    steps.set(0, createStep("fault", "external", 6_000, List.of(), StepEffect.ofProcess(OLD, 1)));
-    steps.add(createStep("fence", "external", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
-    laterMarkers.add(new Marker(1, "fence", 6_050, 6_050));
-    lastAckBeforeFault = lastAck;
-    setStepWindow("fence", 600, 0);
-    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
+    assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
   }
 
   @ParameterizedTest
   @CsvSource({"9700, 1000, false", "9699, 0, true", "10000, 1001, true"})
   void harnessMustOfferTheLoadUntilTheEffectsEnd(
       long offeredCount, long outageMillis, boolean expected) {
-    harness =
-        new HarnessObservation(
-            10_000, offeredCount, outageMillis, Map.of(), List.of(), List.of(), 0);
+    harness = new HarnessObservation(10_000, offeredCount, Map.of(), 0);
+    samples.setState(7_000, 7_000 + outageMillis, State.DROPPED);
 
     assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
   }
 
-  @Test
-  void idlePrimaryAtAStepHasInsufficientAcks() {
-    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of(), List.of("fault"), 0);
+  @ParameterizedTest
+  @CsvSource({"500, UNANSWERED, false", "501, UNANSWERED, true", "1500, UNSCHEDULED, false"})
+  void idlePrimaryAtAStepHasInsufficientAcks(long idleMillis, State state, boolean idle) {
+    samples.setState(6_000 - idleMillis, 9_000, state);
 
+    assertThat(findReasons().keySet())
+        .isEqualTo(idle ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
+  }
+
+  /** The hook's kill takes effect at 8,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"500, false", "501, true"})
+  void externalStepNeedsAcksUntilItsEffect(long idleMillis, boolean idle) {
+    steps.set(0, createStep("fault", "external", 6_000, List.of()));
+    samples.setState(8_000 - idleMillis, 9_000, State.UNANSWERED).addStatusGap(8_000, 9_000);
+
+    assertThat(findReasons().keySet())
+        .isEqualTo(idle ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"external, external", "apply-stall, external", "external, signal"})
+  void laterStepNeedsAcksIfAnExternalStepDelayedIt(String firstAction, String secondAction) {
+    addEarlierStep(firstAction, List.of(OTHER), secondAction);
+    samples.addStatusGap(6_050, 9_000).setState(6_050, 9_000, State.UNANSWERED);
+    assertThat(findReasons()).isEmpty();
+
+    samples.setState(5_500, 9_000, State.UNANSWERED);
     assertThat(findReasons()).containsOnlyKeys(Reason.INSUFFICIENT_ACKS);
+  }
+
+  /**
+   * A step cuts off {@code replicaCount} replicas, and the hook's kill takes effect at 8,000 ms.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "2, ADMITTED, 1, false",
+    "2, ADMITTED, 0, true",
+    "2, REFUSED, 0, false",
+    "2, SILENT, 1, true",
+    "2, ERROR, 1, true",
+    "2, DISCONNECTED, 1, true",
+    "1, SILENT, 1, true"
+  })
+  void primaryWithoutItsReplicasNeedsProbesAndOutstandingWrites(
+      int replicaCount, ProbeReply reply, long writeCount, boolean idle) {
+    addEarlierStep("link-stall", List.of(OTHER, NEW).subList(0, replicaCount), "external");
+    samples
+        .setState(6_000, 9_000, State.UNANSWERED)
+        .addProbes(6_100, 8_000, reply, writeCount)
+        .addStatusGap(8_000, 9_000);
+
+    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
+  }
+
+  /** The first hook removes the primary at {@code removalMillis}, and the acks end at 6,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"6050, 6000, false", "7000, 6000, false", "7000, 6900, true", "9500, 6000, false"})
+  void stepAfterTheRemovalOfThePrimaryNeedsNoAcks(long millis, long removalMillis, boolean idle) {
+    steps.set(0, createStep("fault", "external", 6_000, List.of(), StepEffect.ofProcess(OLD, 1)));
+    steps.add(createStep("fence", "external", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
+    laterMarkers.add(new Marker(1, "fence", 6_050, 6_050));
+    samples.setState(6_000, 9_000, State.UNANSWERED).addStatusGap(removalMillis, 9_000);
+
+    assertThat(findReasons().containsKey(Reason.INSUFFICIENT_ACKS)).isEqualTo(idle);
   }
 
   @Test
   void oneRefusalAtTheConnectionLimitIsUnderLoad() {
-    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of(), List.of(), 1);
+    harness = new HarnessObservation(10_000, 10_000, Map.of(), 1);
 
     assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
     assertThat(findReasons().toString()).contains("max_user_connections");
@@ -439,7 +410,7 @@ class EvidenceRulesTest {
 
   @Test
   void stallOfEveryReplyIsUnderLoad() {
-    harness = new HarnessObservation(10_000, 10_000, 0, Map.of(), List.of("fault"), List.of(), 0);
+    samples.setState(6_500, 6_600, State.STALLED);
 
     assertThat(findReasons()).containsOnlyKeys(Reason.UNDER_LOAD);
     assertThat(findReasons().toString())
@@ -464,13 +435,7 @@ class EvidenceRulesTest {
     steps.add(createStep("late", "restart", millis, List.of(), StepEffect.ofProcess(OLD, 1)));
     harness =
         new HarnessObservation(
-            1,
-            1,
-            0,
-            Map.of("late", new HarnessObservation.Delay(dueMillis, millis)),
-            List.of(),
-            List.of(),
-            0);
+            1, 1, Map.of("late", new HarnessObservation.Delay(dueMillis, millis)), 0);
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
@@ -495,12 +460,9 @@ class EvidenceRulesTest {
         new HarnessObservation(
             1,
             1,
-            0,
             responseMillis == 0
                 ? Map.of()
                 : Map.of("last", new HarnessObservation.Delay(6_200, responseMillis)),
-            List.of(),
-            List.of(),
             0);
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
@@ -564,15 +526,6 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
-  private void setStepWindow(String step, long millis, long ackCount) {
-    stepWindows =
-        Map.of(
-            step,
-            new LoadInterval(
-                LoadObservation.ZERO,
-                new LoadObservation(millis, millis, millis, 0, 0, 0, Map.of(OLD, ackCount))));
-  }
-
   private void addEarlierStep(String action, List<String> targets, String faultAction) {
     steps.set(
         0,
@@ -588,12 +541,6 @@ class EvidenceRulesTest {
             List.of(StepEffect.ofProcess(OTHER, 1))));
     steps.add(createStep("fault", faultAction, 6_050, List.of(), StepEffect.ofProcess(OLD, 1)));
     laterMarkers.add(new Marker(1, "fault", 6_001, 6_001));
-  }
-
-  private static LoadInterval createExternalWindow(long idleMillis) {
-    return new LoadInterval(
-        LoadObservation.ZERO,
-        new LoadObservation(5_000, 5_000, 5_000, 0, 0, 0, Map.of(OLD, 5_000 - idleMillis)));
   }
 
   @Test
@@ -662,14 +609,12 @@ class EvidenceRulesTest {
             new ReadObservation(readNode, 20_000, 21_000),
             List.of(),
             null,
-            externalWindow,
             List.of(),
-            stepWindows,
-            droppedMillis,
             deliveryMillis,
             false,
             List.of(),
-            harness);
+            harness,
+            samples.build());
     JsonNode settings =
         Json.getMapper()
             .valueToTree(

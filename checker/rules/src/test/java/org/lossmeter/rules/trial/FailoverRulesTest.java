@@ -139,14 +139,15 @@ class FailoverRulesTest {
   private String describeReasons() {
     RoundObservation altered =
         new RoundObservation(
-            round.steps(),
-            true,
-            effectsEndMillis,
-            round.windowStart(),
-            round.faultStart(),
-            promotion,
-            round.end(),
-            read);
+                round.steps(),
+                true,
+                effectsEndMillis,
+                round.windowStart(),
+                round.faultStart(),
+                promotion,
+                round.end(),
+                read)
+            .withSamples(round.samples());
     Reasons reasons = new Reasons();
     new FailoverRules(new RoundRules(rounds, 1, altered), rounds.history, reasons).checkFailover();
     return String.join("; ", reasons.listDetails());

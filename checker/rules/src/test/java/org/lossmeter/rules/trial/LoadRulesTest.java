@@ -28,23 +28,6 @@ class LoadRulesTest {
     assertThat(reasons.listReasons()).containsExactly(Reason.UNDER_LOAD);
   }
 
-  /** The acks end at 10 s, and the detection timeout is 3 s. */
-  @ParameterizedTest
-  @CsvSource({
-    "20000, 13000, 10000",
-    "20000, 15000, 12000",
-    "20000, 12500, 10000",
-    "20000, 12499, 12499",
-    "11000, 12000, 11000",
-    "9500, 12000, 10000",
-    "9499, 12000, 12000"
-  })
-  void endOfTheAcksIsThePartitionOnlyIfTheElectionConfirmsIt(
-      long confirmationMillis, long electionMillis, long expectedMillis) {
-    assertThat(LoadRules.estimatePartitionMillis(10_000, confirmationMillis, electionMillis, 3_000))
-        .isEqualTo(expectedMillis);
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -53,6 +36,8 @@ class LoadRulesTest {
       {}                                             |
       {"window_start": null}                         | UNDER_LOAD, INSUFFICIENT_ACKS
       {"promotion": null}                            | UNDER_LOAD
+      {"promotion": {"acknowledged_by_node": {}}}    | UNDER_LOAD
+      {"samples": null}                              | UNDER_LOAD
       {"fault_start": null}                          | INSUFFICIENT_ACKS
       {"fault_start": {"acknowledged_by_node": {}}}  | NO_ACKS_BEFORE_FAULT
       """)
@@ -75,5 +60,6 @@ class LoadRulesTest {
 
     assertThat(reasons.listReasons())
         .hasToString("[" + Objects.toString(expectedReasons, "") + "]");
+    assertThat(reasons.listDetails()).noneMatch(detail -> detail.contains(" -"));
   }
 }

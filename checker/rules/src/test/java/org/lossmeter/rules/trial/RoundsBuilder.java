@@ -312,14 +312,12 @@ public final class RoundsBuilder {
             read,
             intermediateReads,
             null,
-            null,
             List.of(),
-            Map.of(),
-            null,
             Map.of(),
             false,
             List.of(),
-            null));
+            null,
+            SamplesBuilder.STEADY));
     intermediateReads.clear();
     step = null;
     laterSteps.clear();

@@ -39,6 +39,7 @@ import org.lossmeter.agent.process.StartLimiter;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.load.ReservationRelease;
@@ -109,7 +110,11 @@ public final class Deployment {
     this.loop = context.group().next();
     this.watchdog = context.watchdog();
     this.hooks =
-        new HookRunner(plan.attemptId(), files.getProcessFiles("hooks").getLogFile(), watchdog);
+        new HookRunner(
+            plan.attemptId(),
+            files.getProcessFiles("hooks").getLogFile(),
+            watchdog,
+            this::recordHookReport);
     this.adapter = Adapters.find(plan.settings().database().type());
     this.nodeLauncher = adapter.createNodeLauncher();
     this.logScanner = new LogTextScanner(adapter.getLossLogTexts().keySet());
@@ -295,6 +300,13 @@ public final class Deployment {
           .findFirst()
           .ifPresent(process -> process.recordEvent(EventKinds.AGENT_PAUSED, details));
     }
+  }
+
+  private void recordHookReport(String step) {
+    processes.values().stream()
+        .findFirst()
+        .ifPresent(
+            process -> process.recordEvent(HookReport.EVENT_KIND, Map.of(HookReport.STEP, step)));
   }
 
   private void recordLogTexts(ManagedProcess process) {

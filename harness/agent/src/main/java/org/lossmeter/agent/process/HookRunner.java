@@ -1,7 +1,11 @@
 package org.lossmeter.agent.process;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +13,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
+import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
@@ -24,13 +31,19 @@ public final class HookRunner {
   private static final Set<String> VARIABLE_NAMES =
       Set.of("step", "targets", "addresses", "cluster");
 
+  private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
+
   private final String attemptId;
   private final Path logFile;
   private final OrphanWatchdog watchdog;
+  private final Consumer<String> reportListener;
   private final List<ProcessTree> startedHooks = new ArrayList<>();
   private boolean stopped;
 
-  public HookRunner(String attemptId, Path logFile, OrphanWatchdog watchdog) {
+  /** {@code reportListener} gets the step of each hook that prints {@link HookReport#LINE}. */
+  public HookRunner(
+      String attemptId, Path logFile, OrphanWatchdog watchdog, Consumer<String> reportListener) {
+    this.reportListener = reportListener;
     this.attemptId = attemptId;
     this.logFile = logFile;
     this.watchdog = watchdog;
@@ -52,13 +65,48 @@ public final class HookRunner {
       String name = "LOSSMETER_" + variable.getKey().toUpperCase(Locale.ROOT);
       builder.environment().put(name, variable.getValue());
     }
+    long outputOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
     Process process = startHook(builder).getRoot();
     process.getOutputStream().close();
+    if (awaitReport(process, outputOffset)) {
+      reportListener.accept(variables.getOrDefault("step", ""));
+    }
     int exitCode = process.onExit().join().exitValue();
     if (exitCode != 0) {
       throw new IOException(
           "hook \"" + hook + "\" exited with code " + exitCode + "; see hooks/output.log");
     }
+  }
+
+  /**
+   * Returns whether {@code process} prints {@link HookReport#LINE} before it exits. Its output is a
+   * file, because a pipe would end a background job that outlives it.
+   */
+  private boolean awaitReport(Process process, long outputOffset) throws IOException {
+    try (InputStream output = new BufferedInputStream(Files.newInputStream(logFile))) {
+      output.skipNBytes(outputOffset);
+      StringBuilder line = new StringBuilder();
+      for (boolean running = true; running; ) {
+        running = !process.waitFor(OUTPUT_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        for (int next = output.read(); next >= 0; next = output.read()) {
+          if (next != '\n') {
+            line.append((char) next);
+          } else if (isReport(line)) {
+            return true;
+          } else {
+            line.setLength(0);
+          }
+        }
+      }
+      return isReport(line);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while a hook was running");
+    }
+  }
+
+  private static boolean isReport(StringBuilder line) {
+    return line.toString().strip().equals(HookReport.LINE);
   }
 
   /**
@@ -70,7 +118,7 @@ public final class HookRunner {
     if (cluster == null || cluster.cleanupHook() == null) {
       return;
     }
-    HookRunner runner = new HookRunner(attemptId, logFile, watchdog);
+    HookRunner runner = new HookRunner(attemptId, logFile, watchdog, step -> {});
     BlockingTasks.scheduleTask("stopping the cleanup_hook", CLEANUP_TIMEOUT, runner::stopHooks);
     try {
       runner.runHook(

@@ -156,6 +156,14 @@ public final class RoleMonitor {
     return nodes.stream().map(node -> node.status).filter(Objects::nonNull).toList();
   }
 
+  /** Returns the nodes whose latest status request failed. */
+  public List<String> listUnreachableNodes() {
+    return nodes.stream()
+        .filter(node -> node.role == NodeRole.UNREACHABLE)
+        .map(node -> node.name)
+        .toList();
+  }
+
   public boolean hasRepliedAfter(String node, long millis) {
     return getLastReplyMillis(node) > millis;
   }

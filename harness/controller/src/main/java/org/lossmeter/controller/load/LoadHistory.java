@@ -1,12 +1,9 @@
 package org.lossmeter.controller.load;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,9 +20,6 @@ public final class LoadHistory {
   private static final int MIN_SAMPLE_LIMIT = 600;
   private static final int MAX_SAMPLE_LIMIT = 12_000;
   private static final int SAMPLES_PER_ROUND = 100;
-
-  /** A status that is this much older than another worker's is that of a stopped or dead worker. */
-  private static final long MAX_STATUS_AGE_MILLIS = 250;
 
   private final int sampleLimit;
 
@@ -76,67 +70,6 @@ public final class LoadHistory {
     return statusByStream.values().stream()
         .map(WorkerStatus::slots)
         .reduce(SlotCounters.ZERO, SlotCounters::add);
-  }
-
-  /** Returns whether the latest statuses show that almost none of the load could receive an ack. */
-  public boolean areRepliesStalled() {
-    return areRepliesStalled(statusByWorker.keySet());
-  }
-
-  boolean areRepliesStalled(Collection<String> workers) {
-    long latestMillis =
-        statusByWorker.values().stream().mapToLong(WorkerStatus::elapsedMillis).max().orElse(0);
-    List<WorkerStatus> statuses = listStatuses(workers);
-    List<WorkerStatus> usable =
-        statuses.stream()
-            .filter(status -> !status.repliesStalled())
-            .filter(status -> latestMillis - status.elapsedMillis() < MAX_STATUS_AGE_MILLIS)
-            .toList();
-    return statuses.stream().anyMatch(WorkerStatus::repliesStalled)
-        && (usable.isEmpty()
-            || sumScheduledSlots(usable)
-                < WorkerStatus.NEGLIGIBLE_LOAD_SHARE * sumScheduledSlots(statuses));
-  }
-
-  private static long sumScheduledSlots(List<WorkerStatus> statuses) {
-    return statuses.stream().mapToLong(WorkerStatus::scheduledSlots).sum();
-  }
-
-  /**
-   * Returns only the scheduled and offered slots of {@code workers}. Each one's share of {@code
-   * dueSlotsAt}, the slots of the whole load until a time, also covers its silence.
-   */
-  LoadObservation sumOffers(Collection<String> workers, long millis, LongUnaryOperator dueSlotsAt) {
-    long dueSlots = dueSlotsAt.applyAsLong(millis);
-    double scheduledSlots = 0;
-    for (WorkerStatus status : listStatuses(workers)) {
-      long earlierDueSlots = dueSlotsAt.applyAsLong(status.elapsedMillis());
-      double share =
-          earlierDueSlots == 0
-              ? 1.0 / statusByWorker.size()
-              : (double) status.scheduledSlots() / earlierDueSlots;
-      scheduledSlots += Math.max((double) status.scheduledSlots(), share * dueSlots);
-    }
-    Map<String, WorkerStatus> byStream = new TreeMap<>(statusByStream);
-    byStream
-        .keySet()
-        .removeIf(stream -> !workers.contains(stream.substring(0, stream.lastIndexOf('.'))));
-    return new LoadObservation(
-        millis,
-        Math.round(scheduledSlots),
-        sumCounter(byStream, WorkerStatus::sent),
-        sumCounter(byStream, WorkerStatus::skipped),
-        0,
-        0,
-        Map.of());
-  }
-
-  private List<WorkerStatus> listStatuses(Collection<String> workers) {
-    return workers.stream().map(statusByWorker::get).filter(Objects::nonNull).toList();
-  }
-
-  public long countReplicaShortages() {
-    return sumCounter(statusByStream, WorkerStatus::replicaShortageCount);
   }
 
   public long countLimitRefusals() {

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -55,7 +54,6 @@ public final class WorkerGroup {
   private final WorkerSilence silence;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private LoadObservation baseline = LoadObservation.ZERO;
-  private Consumer<LoadObservation> sampleListener = sample -> {};
 
   private final NavigableMap<Long, LoadObservation> recentObservations = new TreeMap<>();
 
@@ -73,11 +71,6 @@ public final class WorkerGroup {
     this.clock = clock;
     plan.getProcesses(Role.WORKER)
         .forEach(worker -> workers.put(worker.name(), connector.apply(worker.name())));
-  }
-
-  /** {@code listener} gets each later result of {@link #observeLoad}. */
-  public void setSampleListener(Consumer<LoadObservation> listener) {
-    sampleListener = listener;
   }
 
   public LoadHistory getHistory() {
@@ -142,11 +135,18 @@ public final class WorkerGroup {
         .thenRun(
             () -> {
               clock.startAt(elapsedMillis);
-              Duration pollInterval = Duration.ofMillis(Math.max(250, 2L * workers.size()));
               timers.superviseTask(
                   timers.pollUntil(
-                      pollInterval, () -> observeLoad().thenApply(unused -> !running)));
+                      getPollInterval(), () -> observeLoad().thenApply(unused -> !running)));
             });
+  }
+
+  Duration getPollInterval() {
+    return Duration.ofMillis(Math.max(250, 2L * workers.size()));
+  }
+
+  List<String> listNames() {
+    return List.copyOf(workers.keySet());
   }
 
   RateSchedule getSchedule() {
@@ -215,20 +215,10 @@ public final class WorkerGroup {
     return new LoadInterval(start == null ? LoadObservation.ZERO : start.getValue(), end);
   }
 
-  /** Returns the earliest recent observation that no ack followed until {@code end}. */
-  public LoadObservation findIdleStart(LoadObservation end) {
-    return recentObservations.values().stream()
-        .filter(sample -> sample.millis() < end.millis())
-        .filter(sample -> sample.countAcknowledged() == end.countAcknowledged())
-        .findFirst()
-        .orElse(end);
-  }
-
   private LoadObservation rememberObservation(LoadObservation observation) {
     // A late reply has later counters than observation.millis().
     long nowMillis = clock.getMillis();
     recentObservations.put(nowMillis, observation);
-    sampleListener.accept(observation);
     // A marker's counters can be as old as its timeout when its step begins.
     Long oldestMillis = recentObservations.floorKey(nowMillis - 2 * MARKER_TIMEOUT.toMillis());
     if (oldestMillis != null) {
@@ -358,7 +348,7 @@ public final class WorkerGroup {
         acknowledgedByNode);
   }
 
-  long countDueSlots(long millis) {
+  private long countDueSlots(long millis) {
     return countSlots(schedule, millis);
   }
 
@@ -397,7 +387,7 @@ public final class WorkerGroup {
         });
   }
 
-  private WorkerApi getWorker(String name) {
+  WorkerApi getWorker(String name) {
     return Objects.requireNonNull(workers.get(name), name);
   }
 }

@@ -1,7 +1,6 @@
 package org.lossmeter.controller.port;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -18,10 +17,6 @@ public interface ClusterPort {
   CompletableFuture<Void> restoreReplication(String primary);
 
   CompletableFuture<NodeStatus> getStatus(String node);
-
-  CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary);
-
-  CompletableFuture<Void> sendHeartbeat(String primary);
 
   /** Fails if the failover tool is unreachable. */
   CompletableFuture<Boolean> isElectionUnderWay();

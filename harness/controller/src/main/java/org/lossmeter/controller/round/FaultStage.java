@@ -15,12 +15,12 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.fault.FaultRun;
 import org.lossmeter.controller.fault.HarnessFaults;
-import org.lossmeter.controller.load.OutageWatch;
-import org.lossmeter.controller.load.PrimarySideWatch;
+import org.lossmeter.controller.load.PlannedHolds;
+import org.lossmeter.controller.load.SampleCollector;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.recording.observation.HarnessObservation;
-import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -34,7 +34,6 @@ import org.lossmeter.settings.FaultStep;
  */
 final class FaultStage {
   private static final int MAX_WINDOW_REPEAT_COUNT = 2;
-  private static final long MAX_UNSAMPLED_MILLIS = 400;
   private static final Duration LIFT_RETRY_DELAY = Duration.ofMillis(100);
 
   private final TrialContext context;
@@ -45,11 +44,8 @@ final class FaultStage {
   private final LoadWindow window;
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
-  private final ExternalWindows externalWindows;
   private final InjectionWatch injections;
-  private final OutageWatch outages;
-  private final IdlePrimaryWatch idlePrimary;
-  private final PrimarySideWatch primarySide;
+  private @Nullable SampleCollector samples;
   private boolean stepsRunning;
   private boolean effectsLasting;
   private boolean liftRetried;
@@ -71,12 +67,7 @@ final class FaultStage {
     this.health = new HealthWatch(context, round.primary(), round.number() == 1);
     this.window = new LoadWindow(context, round.number());
     this.windowKey = round.createKey("window", WindowCounters.class);
-    this.externalWindows = new ExternalWindows(context);
-    this.primarySide =
-        new PrimarySideWatch(context.workers(), context.plan().settings().createProcessGraph());
-    this.idlePrimary = new IdlePrimaryWatch(context, harnessFaults);
-    this.injections = new InjectionWatch(context, primarySide);
-    this.outages = new OutageWatch(context.plan().settings().load().workers());
+    this.injections = new InjectionWatch(context);
     this.injectionListener = injectionListener;
     this.run =
         new FaultRun(
@@ -228,6 +219,7 @@ final class FaultStage {
   /** The remaining steps are dropped, because their timing is lost. */
   private CompletableFuture<RoundReport> finishInterruptedFault() {
     counters = context.log().findRecovered(windowKey).orElse(counters);
+    samples = new SampleCollector(context, run.getFirstInjectionMillis());
     injectionListener.accept(run.getFirstInjectionMillis());
     return endEffects(false, run::abandonSteps);
   }
@@ -285,6 +277,7 @@ final class FaultStage {
     effectsLasting = false;
     Long effectsEndMillis = effectsEnded ? Long.valueOf(context.clock().getMillis()) : null;
     CompletableFuture<Optional<HarnessObservation>> harness = observeHarness(completed);
+    CompletableFuture<RoundSamples> collected = collectSamples();
     return run.collectObservations()
         .thenApply(
             steps ->
@@ -297,100 +290,48 @@ final class FaultStage {
                     null,
                     null,
                     null))
-        .thenApply(externalWindows::addWindows)
-        .thenCompose(injections::addObservations)
+        .thenApply(injections::addObservations)
+        .thenCombine(collected, RoundObservation::withSamples)
         .thenCombine(
-            harness,
-            (observation, observed) ->
-                observation.withHarness(
-                    observed
-                        .map(load -> addStepsWithoutLoad(load, observation.steps()))
-                        .orElse(null)))
+            harness, (observation, observed) -> observation.withHarness(observed.orElse(null)))
         .thenApply(observation -> new RoundReport(observation, false, List.of(), List.of()));
   }
 
-  /**
-   * The last periodic sample serves unless it is old, or shows a shortfall that a silent worker can
-   * feign.
-   */
   private CompletableFuture<Optional<HarnessObservation>> observeHarness(boolean completed) {
-    context.workers().setSampleListener(sample -> {});
     LoadObservation start = counters.start();
     if (!completed || start == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    LoadObservation last = outages.getLastSample();
-    boolean sufficient =
-        context.clock().getMillis()
-                - last.millis()
-                + new LoadInterval(start, last).computeDroppedMillis()
-            <= MAX_UNSAMPLED_MILLIS;
-    return (sufficient ? CompletableFuture.completedFuture(last) : context.workers().observeLoad())
+    return context
+        .workers()
+        .observeLoad()
         .thenApply(
-            end -> {
-              recordOffers(end);
-              return Optional.of(
-                  new HarnessObservation(
-                      end.scheduled() - start.scheduled(),
-                      end.countOffered() - start.countOffered(),
-                      Math.max(outages.computeOutageMillis(), primarySide.computeOutageMillis()),
-                      run.getDelays(),
-                      List.of(),
-                      List.of(),
-                      context.workers().getHistory().countLimitRefusals()
-                          - earlierLimitRefusalCount));
-            });
+            end ->
+                Optional.of(
+                    new HarnessObservation(
+                        end.scheduled() - start.scheduled(),
+                        end.countOffered() - start.countOffered(),
+                        run.getDelays(),
+                        context.workers().getHistory().countLimitRefusals()
+                            - earlierLimitRefusalCount)));
   }
 
-  private HarnessObservation addStepsWithoutLoad(
-      HarnessObservation harness, List<StepObservation> steps) {
-    return harness
-        .withStalledSteps(
-            steps.stream()
-                .filter(
-                    step ->
-                        injections.wereRepliesStalled(step.name())
-                            || externalWindows.wereRepliesStalled(step))
-                .map(StepObservation::name)
-                .toList())
-        .withIdleSteps(
-            steps.stream().map(StepObservation::name).filter(idlePrimary::wasIdleAt).toList());
+  private CompletableFuture<RoundSamples> collectSamples() {
+    return samples == null
+        ? CompletableFuture.completedFuture(RoundSamples.NONE)
+        : samples.finishCollection(
+            new PlannedHolds(context.plan().settings()).computeHoldMillis(round.draw().steps()));
   }
 
-  private void recordOffers(LoadObservation sample) {
-    outages.recordSample(sample);
-    primarySide.recordSample(sample.millis(), run.listStepsSoFar(), context.monitor().getHistory());
-  }
-
-  private void recordInjection(FaultStep step, LoadObservation marked) {
+  private void recordInjection(LoadObservation marked) {
     if (counters.end() == null) {
       counters = new WindowCounters(window.getStartCounters(marked.millis()), marked);
       context.timers().superviseTask(context.log().decideValue(windowKey, counters));
       injectionListener.accept(marked.millis());
-      outages.recordSample(marked);
+      samples = new SampleCollector(context, marked.millis());
       earlierLimitRefusalCount = context.workers().getHistory().countLimitRefusals();
-      boolean hasLaterInjection =
-          round.draw().steps().stream()
-                  .filter(drawn -> drawn.describeAction().injectsFault())
-                  .count()
-              > 1;
-      context
-          .workers()
-          .setSampleListener(
-              sample -> {
-                recordOffers(sample);
-                injections.recordStall();
-                idlePrimary.recordSample(sample, run.listStepsSoFar());
-                if (hasLaterInjection) {
-                  externalWindows.recordSample(sample);
-                }
-              });
     }
-    idlePrimary.recordInjection(step, marked, run.listStepsSoFar());
     injections.recordMarker(marked);
-    if (round.draw().steps().stream().anyMatch(drawn -> drawn.describeAction().external())) {
-      externalWindows.recordInjection(step, marked);
-    }
   }
 
   private CompletableFuture<Boolean> awaitReaction(List<StepObservation> harnessSteps) {
@@ -417,7 +358,7 @@ final class FaultStage {
             /* timed= */ counters.end() != null,
             marked -> {
               if (step.describeAction().injectsFault()) {
-                recordInjection(step, marked);
+                recordInjection(marked);
               }
               if (step.name().equals(Marker.REFERENCE_STEP)) {
                 harnessFaults.signalReferenceStep();

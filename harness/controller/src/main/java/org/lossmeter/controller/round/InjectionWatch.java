@@ -1,17 +1,13 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
-import org.lossmeter.controller.load.PrimarySideWatch;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -22,12 +18,10 @@ import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.settings.FaultStep;
 
 /**
- * Observes the workers and the machines of the primary and the targets at each injection. It never
- * delays one, because a trigger may aim at a single ack.
+ * Observes the machines of the primary and the targets at each injection. It never delays one,
+ * because a trigger may aim at a single ack.
  */
 final class InjectionWatch {
-  /** A marker's counters describe an injection that follows within this time. */
-  private static final long MAX_MARKER_AGE_MILLIS = 100;
 
   /** Most steps are confirmed within this time, and need no probe. */
   private static final Duration PROBE_DELAY = Duration.ofMillis(100);
@@ -36,17 +30,11 @@ final class InjectionWatch {
   private static final long MAX_FIRST_RESPONSE_MILLIS = 250;
 
   private final TrialContext context;
-  private final PrimarySideWatch primarySide;
-  private final Set<String> stalledSteps = new HashSet<>();
-  private final Map<String, Long> droppedMillisByStep = new HashMap<>();
   private final Map<String, Long> deliveryMillisByStep = new HashMap<>();
-  private final List<CompletableFuture<Void>> samples = new ArrayList<>();
-  private final List<String> injectedSteps = new ArrayList<>();
   private LoadObservation marked = LoadObservation.ZERO;
   private boolean injected;
 
-  InjectionWatch(TrialContext context, PrimarySideWatch primarySide) {
-    this.primarySide = primarySide;
+  InjectionWatch(TrialContext context) {
     this.context = context;
   }
 
@@ -63,11 +51,6 @@ final class InjectionWatch {
     if (!step.describeAction().injectsFault()) {
       return;
     }
-    CompletableFuture<LoadObservation> counters =
-        context.clock().getMillis() - marked.millis() <= MAX_MARKER_AGE_MILLIS
-            ? CompletableFuture.completedFuture(marked)
-            : context.workers().observeLoad();
-    samples.add(counters.thenAccept(end -> recordDroppedLoad(step, end)));
     if (!step.describeAction().external()) {
       List<StepObservation> earlierSteps =
           begunSteps.stream().takeWhile(begun -> !begun.name().equals(step.name())).toList();
@@ -85,37 +68,8 @@ final class InjectionWatch {
     injected = true;
   }
 
-  CompletableFuture<RoundObservation> addObservations(RoundObservation round) {
-    return Futures.awaitAll(samples.stream())
-        .thenApply(
-            unused ->
-                round
-                    .withDroppedMillis(droppedMillisByStep)
-                    .withDeliveryMillis(deliveryMillisByStep));
-  }
-
-  /**
-   * Writes whose replies the harness discards are no load, because none can be lost. That holds
-   * until the fault ends, because a deposed primary can still acknowledge.
-   */
-  void recordStall() {
-    if (context.workers().getHistory().areRepliesStalled() || primarySide.areRepliesStalled()) {
-      stalledSteps.addAll(injectedSteps);
-    }
-  }
-
-  boolean wereRepliesStalled(String step) {
-    return stalledSteps.contains(step);
-  }
-
-  private void recordDroppedLoad(FaultStep step, LoadObservation end) {
-    droppedMillisByStep.put(
-        step.name(), context.workers().findRecentInterval(end).computeDroppedMillis());
-    // An external step takes effect later.
-    if (!step.describeAction().external()) {
-      injectedSteps.add(step.name());
-      recordStall();
-    }
+  RoundObservation addObservations(RoundObservation round) {
+    return round.withDeliveryMillis(deliveryMillisByStep);
   }
 
   /**
@@ -155,7 +109,7 @@ final class InjectionWatch {
         || (step.injectsFault() && step.targets().contains(process));
   }
 
-  static boolean mayDelayStatus(StepObservation step, String node) {
+  private static boolean mayDelayStatus(StepObservation step, String node) {
     return step.injectsFault()
         && !step.resolveProperties().affectsLinks()
         && (step.targets().isEmpty() ? step.mayCauseElection() : step.targets().contains(node));

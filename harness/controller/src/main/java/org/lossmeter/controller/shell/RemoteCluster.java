@@ -2,7 +2,6 @@ package org.lossmeter.controller.shell;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ManagerClient;
@@ -60,16 +59,6 @@ final class RemoteCluster implements ClusterPort {
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
     return BlockingTasks.callAsync(manager::isElectionUnderWay);
-  }
-
-  @Override
-  public CompletableFuture<Void> sendHeartbeat(String primary) {
-    return BlockingTasks.runAsync(() -> observer.sendHeartbeat(primary));
-  }
-
-  @Override
-  public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
-    return BlockingTasks.callAsync(() -> observer.findUnconfirmedCommit(primary));
   }
 
   @Override

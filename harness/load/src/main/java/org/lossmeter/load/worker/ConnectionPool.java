@@ -3,13 +3,17 @@ package org.lossmeter.load.worker;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -21,6 +25,7 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.sample.LoadState;
 
 /**
  * A worker's connections. A client has one connection at a time, so its writes are resolved in send
@@ -55,6 +60,10 @@ final class ConnectionPool {
   /** By connection index, when a deliberate stall stops being the cause of a missing connection. */
   private final long[] stallEndMicros;
 
+  /** By connection index; null until it is established. */
+  private final @Nullable Destination[] destinations;
+
+  private final Map<String, Long> openedCountByNode = new HashMap<>();
   private final Set<String> probedNodes = new HashSet<>();
   private final Set<String> refusedNodes = new HashSet<>();
   private long maintenanceMicros;
@@ -65,6 +74,9 @@ final class ConnectionPool {
   private boolean draining;
   private long limitRefusalCount;
   private @Nullable String setupFailure;
+
+  /** {@code node} answers on a connection that dialed {@code route}. */
+  private record Destination(String route, String node) {}
 
   /** {@code cancelsOnTimeout} selects, by index, the connections that cancel before they close. */
   ConnectionPool(
@@ -83,6 +95,7 @@ final class ConnectionPool {
     this.connectionFactory = connectionFactory;
     this.loadShares = loadShares;
     this.connections = new ClientConnection[loadShares.length];
+    this.destinations = new Destination[loadShares.length];
     this.stallEndMicros = new long[loadShares.length];
   }
 
@@ -104,6 +117,36 @@ final class ConnectionPool {
     boolean stalled = repliesStalled || stallUnreported;
     stallUnreported = false;
     return stalled;
+  }
+
+  /** Returns whether {@code conditions} stalled almost all connections in the last 250 ms. */
+  boolean hasRecentFullStall() {
+    return repliesStalled;
+  }
+
+  /** See {@link LoadState#connectionsByNode}. */
+  Map<String, LoadState.Connections> describeConnections() {
+    Map<Destination, Long> outstandingCounts = new HashMap<>();
+    for (int index = 0; index < connections.length; index++) {
+      ClientConnection connection = connections[index];
+      Destination destination = destinations[index];
+      if (connection != null && destination != null && !connection.isClosed()) {
+        long writeCount = connection.isStalled() ? 0 : connection.getInFlightCount();
+        outstandingCounts.merge(destination, writeCount, Long::sum);
+      }
+    }
+    Map<String, LoadState.Connections> connectionsByNode = new HashMap<>();
+    outstandingCounts.forEach(
+        (destination, writeCount) ->
+            connectionsByNode.merge(
+                destination.node(),
+                new LoadState.Connections(
+                    destination.route(),
+                    writeCount,
+                    openedCountByNode.getOrDefault(destination.node(), 0L)),
+                BinaryOperator.maxBy(
+                    Comparator.comparingLong(LoadState.Connections::outstandingWriteCount))));
+    return connectionsByNode;
   }
 
   private void observeStalls(long nowMicros) {
@@ -145,6 +188,7 @@ final class ConnectionPool {
           stallEndMicros[index] = nowMicros + MAX_STALL_RECONNECT_MICROS;
         }
         connections[index] = null;
+        destinations[index] = null;
         missing = true;
       } else if (!throttled || !isLastWaitingConnection(connection)) {
         connection.closeIfDue(timeoutClock, cancelsOnTimeout.test(index));
@@ -222,7 +266,7 @@ final class ConnectionPool {
               return;
             }
             if (probe.requiresSequentialReconnect()) {
-              assignProbe(listener, probe);
+              assignProbe(node, listener, probe);
             } else {
               probe.close();
               connectMissing(node);
@@ -232,13 +276,13 @@ final class ConnectionPool {
   }
 
   /** Simultaneous connections would fill the node's reserve before it could throttle them. */
-  private void assignProbe(ClientConnection connection, WriteConnection probe) {
+  private void assignProbe(String route, ClientConnection connection, WriteConnection probe) {
     int index = Arrays.asList(connections).indexOf(null);
     if (index < 0 || draining) {
       probe.close();
     } else {
       connections[index] = connection;
-      connection.handleConnect(probe, findRetryQueue(index));
+      finishConnect(index, route, connection, probe);
     }
   }
 
@@ -247,11 +291,24 @@ final class ConnectionPool {
       if (connections[index] == null) {
         ClientConnection connection = connectionFactory.apply(node);
         connections[index] = connection;
-        RetryQueue retries = findRetryQueue(index);
+        int connectionIndex = index;
         openConnection(
-            node, connection, CONNECT_TIMEOUT, opened -> connection.handleConnect(opened, retries));
+            node,
+            connection,
+            CONNECT_TIMEOUT,
+            opened -> finishConnect(connectionIndex, node, connection, opened));
       }
     }
+  }
+
+  private void finishConnect(
+      int index, String route, ClientConnection connection, @Nullable WriteConnection opened) {
+    if (opened != null) {
+      String node = opened.findAnsweringNode().orElse(route);
+      destinations[index] = new Destination(route, node);
+      openedCountByNode.merge(node, 1L, Long::sum);
+    }
+    connection.handleConnect(opened, findRetryQueue(index));
   }
 
   private @Nullable RetryQueue findRetryQueue(int connectionIndex) {

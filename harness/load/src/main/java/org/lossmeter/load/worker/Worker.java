@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -19,7 +20,10 @@ import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerSamples;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.sample.LoadSampler;
+import org.lossmeter.load.sample.LoadState;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.process.EventLog;
@@ -49,6 +53,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final AckObserver acks;
   private final ConnectionPool pool;
   private final LoadGenerator generator;
+  private final LoadSampler sampler;
   private final CompletableFuture<WorkerStatus> stopped = new CompletableFuture<>();
   private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
   private long loadStartMicros;
@@ -113,6 +118,14 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             journal,
             pool,
             random -> new ProbeGenerator(plan.attemptId(), load, random));
+    this.sampler =
+        new LoadSampler(
+            configuration.name(),
+            incarnation,
+            load.timeout().toMillis(),
+            route -> writeClient.createProbe(route, loop),
+            this::readLoadState,
+            () -> TimeUnit.MICROSECONDS.toMillis(readClockMicros()));
   }
 
   /** The default is {@code both}, in which a connection that cannot cancel closes. */
@@ -197,6 +210,12 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   }
 
   @Override
+  public CompletableFuture<WorkerSamples> listSamples(long maxAgeMillis, boolean endPeriod) {
+    sendDueWrites(readClockMicros());
+    return CompletableFuture.completedFuture(sampler.listSamples(maxAgeMillis, endPeriod));
+  }
+
+  @Override
   public CompletableFuture<Void> awaitAck(String node) {
     return recorder.awaitAck(node);
   }
@@ -234,6 +253,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   public CompletableFuture<WorkerStatus> stopLoad() {
     sendDueWrites(readClockMicros());
     state = WorkerStatus.State.STOPPED;
+    sampler.stopProbing();
     pool.startDraining(readClockMicros());
     return stopped;
   }
@@ -258,6 +278,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     }
     sendDueWrites(nowMicros);
     timeoutClock.recordTick(nowMicros);
+    sampler.handleTick(TimeUnit.MICROSECONDS.toMillis(nowMicros));
     if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
       pool.maintainConnections(nowMicros, timeoutClock);
       acks.stopIdleRuns(nowMicros);
@@ -293,7 +314,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     // A restarted worker must join the schedule even while there is no primary.
     if (state == WorkerStatus.State.CONNECTING
         && journal.isCommitted()
-        && (incarnation > 1 || pool.isConnected())) {
+        && (incarnation > 1 || (pool.isConnected() && checkProbes()))) {
       state = WorkerStatus.State.READY;
     } else if (state == WorkerStatus.State.STOPPED
         && !stopped.isDone()
@@ -308,12 +329,35 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     }
   }
 
+  /** Returns whether the first admission probes are over, and none was denied. */
+  private boolean checkProbes() {
+    sampler.recordSample();
+    return sampler.isProbeSetupDone() && sampler.findSetupFailure() == null;
+  }
+
+  private SlotCounters createSlotCounters() {
+    return generator.createCounters(
+        recorder.getCount(Outcome.ACKNOWLEDGED),
+        recorder.getStalledCount() + pool.countStalledWrites());
+  }
+
+  private LoadState readLoadState() {
+    SlotCounters slots = createSlotCounters();
+    long skippedCount = slots.skippedDisconnected() + slots.skippedBackpressure();
+    return new LoadState(
+        state == WorkerStatus.State.RUNNING,
+        slots.scheduled(),
+        slots.sent() + skippedCount,
+        skippedCount + recorder.getResolvedCount() - slots.acknowledged(),
+        slots.stalled(),
+        recorder.getAcknowledgedByNode(),
+        pool.hasRecentFullStall(),
+        pool.describeConnections());
+  }
+
   private WorkerStatus createStatus() {
     long stalledInFlightCount = pool.countStalledWrites();
-    SlotCounters slots =
-        generator.createCounters(
-            recorder.getCount(Outcome.ACKNOWLEDGED),
-            recorder.getStalledCount() + stalledInFlightCount);
+    SlotCounters slots = createSlotCounters();
     long skippedCount = slots.skippedDisconnected() + slots.skippedBackpressure();
     return new WorkerStatus(
         incarnation,
@@ -334,7 +378,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         slots,
         slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
         generator.getSchedule(),
-        pool.findSetupFailure(),
+        Optional.ofNullable(pool.findSetupFailure()).orElse(sampler.findSetupFailure()),
         pool.areRepliesStalled(),
         pool.getLimitRefusalCount(),
         recorder.getReplicaShortageCount());

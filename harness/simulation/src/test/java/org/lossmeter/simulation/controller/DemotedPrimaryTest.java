@@ -3,13 +3,11 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
-import org.lossmeter.simulation.kernel.Simulator;
+import org.lossmeter.recording.history.ProbeReply;
 
 /** Commits wait on database-1 from 10 s, and database-2 is promoted at 18 s. */
 class DemotedPrimaryTest {
@@ -21,10 +19,7 @@ class DemotedPrimaryTest {
 
   @Test
   void demotionAfterCancelledCommitsIsNoIdleTime() {
-    List<Boolean> results = listIdleResults("patroni", true);
-
-    KnownIssue.expectFailure(
-        "demotion-after-cancel", () -> assertThat(results).containsOnly(false));
+    assertThat(listIdleResults("patroni", true)).containsOnly(false);
   }
 
   private static List<Boolean> listIdleResults(String manager, boolean primaryStops) {
@@ -40,18 +35,16 @@ class DemotedPrimaryTest {
             "database.type=postgresql",
             "failover.manager=" + manager,
             "fault.steps=[{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}]");
-    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
-    trial.cluster.commitReplyExecutor =
-        reply -> trial.simulator.scheduleTask(Simulator.MILLISECOND, reply);
+    trial.worker.probeReply = ProbeReply.ADMITTED;
     trial.runAt(10_000, () -> trial.worker.capacity = 0);
     trial.runAt(13_010, () -> trial.worker.capacity = 1_000);
     trial.runAt(13_030, () -> trial.worker.capacity = 0);
-    trial.runAt(endMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(endMillis, () -> trial.worker.probeReply = ProbeReply.SILENT);
     if (primaryStops) {
       trial.runAt(endMillis, () -> trial.cluster.removeNode("database-1"));
     }
     trial.electAt(18_000, "database-2", 2);
 
-    return trial.runRound().harness().idleSteps().contains("fault");
+    return trial.runAndCheckIdle();
   }
 }

@@ -2,50 +2,79 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
-import org.lossmeter.recording.observation.LoadInterval;
-import org.lossmeter.rules.trial.LoadRules;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.fact.HookReport;
+import org.lossmeter.recording.history.ProbeReply;
+import org.lossmeter.rules.trial.AdmissionRule;
+import org.lossmeter.rules.trial.RoundLoad;
 
-/** The hook is called at 10 s, and its fault takes effect at 25 s. */
+/** The hook is called at 10 s, and its fault takes effect later. */
 class ExternalWindowTest {
+  /** What lossmeter observes of a hook's effect on database-1, besides the end of its acks. */
+  enum Effect {
+    KILL,
+    PAUSE,
+    DEMOTION,
+    WAITING_COMMITS,
+    /** The hook prints {@code applied}. */
+    REPORT
+  }
+
   @ParameterizedTest
-  @CsvSource({"true, 0", "true, 1000", "true, 14000", "false, 0", "false, 1000", "false, 14000"})
-  void recordsAnIdlePrimaryBeforeAKillOrAPartition(boolean killed, long idleMillis) {
-    FakeTrial trial = createTrial(idleMillis);
-    if (killed) {
-      trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
+  @EnumSource
+  void acksUntilTheEffectShowLoad(Effect effect) {
+    FakeTrial trial = createTrial(0, "3s");
+    scheduleEffect(trial, 25_000, effect);
+
+    assertThat(trial.runAndCheckIdle()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsAnIdlePrimaryBeforeAKillOrAPartition(Effect effect) {
+    for (long idleMillis : new long[] {800, 1_000, 14_000}) {
+      FakeTrial trial = createTrial(idleMillis, "3s");
+      scheduleEffect(trial, 25_000, effect);
+
+      assertThat(trial.runAndCheckIdle()).as("idle for %d ms", idleMillis).isTrue();
     }
+  }
+
+  /** The acks end at 25 s, and the election follows at 28 s, while database-1 still replies. */
+  @ParameterizedTest
+  @CsvSource({"3s", "8s", "20s"})
+  void detectionTimeoutDoesNotDateAPartition(String detectionTimeout) {
+    FakeTrial trial = createTrial(0, detectionTimeout);
     trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
 
-    long expectedMillis = Math.min(idleMillis, 5_000);
-    assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 150, expectedMillis + 150);
-  }
-
-  @Test
-  void timeInWhichTheControllerWasStoppedCountsAsBeforeTheFault() {
-    FakeTrial trial = createTrial(4_000);
-    trial.runAt(20_000, () -> trial.stopController(26_000));
-    trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
-
-    assertThat(measureIdleMillis(trial)).isGreaterThanOrEqualTo(4_000);
+    assertThat(trial.runAndCheckIdle()).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 2900", "100, 4750"})
-  void partitionAtAnUnknownTimeNeedsAcksUntilTheElection(int capacity, long expectedMillis) {
+  @CsvSource({"4000", "1000"})
+  void timeInWhichTheControllerWasStoppedCountsAsBeforeTheFault(long idleMillis) {
+    FakeTrial trial = createTrial(idleMillis, "3s");
+    trial.runAt(20_000, () -> trial.stopController(26_000));
+    scheduleEffect(trial, 25_000, Effect.KILL);
+
+    assertThat(trial.runAndCheckIdle()).isTrue();
+  }
+
+  /** The rate is 1,000 writes/s. */
+  @ParameterizedTest
+  @CsvSource({"1000, false", "800, true", "100, true"})
+  void firstStepNeedsMostAcksUntilItsEffect(int capacity, boolean expectedIdle) {
     FakeTrial trial = createTrial(0, "20s");
     trial.runAt(15_000, () -> trial.worker.capacity = capacity);
-    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
+    scheduleEffect(trial, 25_000, Effect.KILL);
 
-    assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 150, expectedMillis + 150);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expectedIdle);
   }
 
   @ParameterizedTest
@@ -64,32 +93,29 @@ class ExternalWindowTest {
             "fault.steps=[{action: %s, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: %s, target: primary}]"
                 .formatted(first, second));
     trial.runAt(25_050 - idleMillis, () -> trial.worker.capacity = 0);
-    trial.runAt(25_050, () -> trial.cluster.removeNode("database-1"));
+    scheduleEffect(trial, 25_050, Effect.KILL);
     trial.electAt(28_500, "database-2", 2);
 
-    LoadInterval window = trial.runRound().stepWindows().get("fault");
-    assertThat(window.end().millis()).isBetween(24_900L, 25_050L);
-    assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
-        .isEqualTo(idleMillis > 0);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(idleMillis > 0);
   }
 
   /**
-   * A hook stops the replicas at 20 s, which ends the acks. Commit 1 waits from {@code waitMillis},
-   * and {@code laterCommit}, if any, from 24 s. The primary is killed at 25 s.
+   * A hook stops the replicas at 20 s, which ends the acks. Writes arrive from {@code waitMillis},
+   * and from 24 s on, probes get {@code laterReply}. The primary is killed at 26 s.
    */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
-        "external, hook: kill | 20000 | 1 | false",
-        "signal, signal: kill | 20000 | 1 | false",
-        "external, hook: kill | 21000 | 1 | true",
-        "external, hook: kill | 20000 | 2 | true",
-        "external, hook: kill | 20000 |   | true",
-        "signal, signal: kill | 20000 |   | true"
+        "external, hook: kill | 20000 | ADMITTED | false",
+        "signal, signal: kill | 20000 | ADMITTED | false",
+        "external, hook: kill | 21000 | ADMITTED | false",
+        "external, hook: kill | 20000 | ERROR | true",
+        "external, hook: kill | 20000 | SILENT | true",
+        "signal, signal: kill | 20000 | SILENT | true"
       })
   void commitThatWaitsForStoppedReplicasShowsLoadAtALaterStep(
-      String action, long waitMillis, @Nullable Long laterCommit, boolean expectedIdle) {
+      String action, long waitMillis, ProbeReply laterReply, boolean expectedIdle) {
     FakeTrial trial =
         new FakeTrial(
             "fault.steps=[{action: external, hook: stop, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: %s, target: primary}]"
@@ -98,68 +124,64 @@ class ExternalWindowTest {
     trial.runAt(20_000, () -> trial.cluster.silentNodes.add("database-3"));
     trial.runAt(28_000, trial.cluster.silentNodes::clear);
     trial.runAt(20_000, () -> trial.worker.capacity = 0);
-    trial.runAt(waitMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
-    trial.runAt(
-        24_000,
-        () ->
-            trial.cluster.unconfirmedCommit =
-                laterCommit == null ? OptionalLong.empty() : OptionalLong.of(laterCommit));
-    trial.runAt(25_250, () -> trial.cluster.removeNode("database-1"));
+    scheduleEffect(trial, waitMillis, Effect.WAITING_COMMITS);
+    trial.runAt(24_000, () -> trial.worker.probeReply = laterReply);
+    scheduleEffect(trial, 26_250, Effect.KILL);
     trial.electAt(28_500, "database-2", 2);
+    RoundLoad load = trial.runLoad();
+    AdmissionRule rule = new AdmissionRule(load);
 
-    LoadInterval window = trial.runRound().stepWindows().get("fault");
-    assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
+    assertThat(rule.findSilence(load.observed().steps().get(2)).isPresent())
         .isEqualTo(expectedIdle);
+    assertThat(rule.findSilence(load.observed().steps().get(0)).isPresent())
+        .as("load is missing after the first hook")
+        .isEqualTo(expectedIdle || waitMillis > 20_000);
   }
 
   /** Redis's FAILOVER pauses the writes from the hook at 25 s until its target has caught up. */
-  @Test
-  void writePauseOfASwitchoverIsNoIdleTimeBeforeIt() {
+  @ParameterizedTest
+  @CsvSource({"REFUSED, false", "SILENT, true"})
+  void writePauseOfASwitchoverIsNoIdleTimeBeforeIt(ProbeReply reply, boolean expectedIdle) {
     FakeTrial trial =
         new FakeTrial(
             "database.type=redis",
             "failover.manager=external",
             "fault.steps=[{action: external, hook: lag, target: database-3}, {action: wait, duration: 15s}, {name: fault, action: external, hook: switch, target: primary}]");
+    trial.worker.probeReply = reply;
     trial.runAt(20_000, () -> trial.cluster.removeNode("database-3"));
     trial.runAt(25_100, () -> trial.worker.capacity = 0);
-    trial.runAt(26_100, () -> trial.cluster.setReplica("database-1", 1, "database-2"));
     trial.electAt(26_100, "database-2", 2);
 
-    long idleMillis = trial.runRound().stepWindows().get("fault").computeIdleMillis("database-1");
-
-    KnownIssue.expectFailure(
-        "switchover-pause-counts-as-idle",
-        () -> assertThat(idleMillis).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS));
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expectedIdle);
   }
 
-  /** A cancel can acknowledge a waiting commit, so a longer wait shows that none arrived. */
+  /** Commits wait from 20 s. From 21 s, probes show whether the clients' cancels can arrive. */
   @ParameterizedTest
   @CsvSource({
-    "postgresql, seed=1, true",
-    "postgresql, load.on_timeout=cancel, true",
-    "postgresql, load.on_timeout=close, false",
-    "redis, seed=1, false"
+    "postgresql, seed=1",
+    "postgresql, load.on_timeout=cancel",
+    "postgresql, load.on_timeout=close",
+    "redis, seed=1"
   })
-  void waitBeyondTheClientsTimeoutShowsNoLoadIfTheyCancel(
-      String type, String override, boolean expectedIdle) {
-    assertThat(isIdleAfterALongWait("database.type=" + type, override)).isEqualTo(expectedIdle);
+  void waitBeyondTheClientsTimeoutShowsLoadOnlyWithAdmittedProbes(String type, String override) {
+    assertThat(isIdleAfterALongWait(type, override, ProbeReply.SILENT)).isTrue();
+    assertThat(isIdleAfterALongWait(type, override, ProbeReply.ADMITTED)).isFalse();
   }
 
-  private static boolean isIdleAfterALongWait(String databaseOverride, String otherOverride) {
+  private static boolean isIdleAfterALongWait(String type, String override, ProbeReply reply) {
     FakeTrial trial =
         new FakeTrial(
-            databaseOverride,
-            otherOverride,
+            "database.type=" + type,
+            override,
             "load.timeout=2s",
             "fault.steps=[{action: external, hook: stop, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: external, hook: kill, target: primary}]");
     trial.runAt(20_000, () -> trial.cluster.removeNode("database-2"));
     trial.runAt(20_000, () -> trial.worker.capacity = 0);
-    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
-    trial.runAt(25_250, () -> trial.cluster.removeNode("database-1"));
+    scheduleEffect(trial, 20_000, Effect.WAITING_COMMITS);
+    trial.runAt(21_000, () -> trial.worker.probeReply = reply);
+    scheduleEffect(trial, 25_250, Effect.KILL);
     trial.electAt(28_500, "database-3", 2);
-
-    LoadInterval window = trial.runRound().stepWindows().get("fault");
-    return window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS;
+    return trial.runAndCheckIdle();
   }
 
   /** The Sentinel becomes unreachable during the hook, or reports an election since before it. */
@@ -174,151 +196,120 @@ class ExternalWindowTest {
     trial.runAt(12_000, () -> trial.cluster.electing = reachable);
     trial.runAt(17_000, () -> trial.cluster.toolReachable = reachable);
     trial.runAt(25_000 - idleMillis, () -> trial.worker.capacity = 0);
-    trial.runAt(25_000, () -> trial.cluster.removeNode("database-1"));
+    scheduleEffect(trial, 25_000, Effect.KILL);
     trial.electAt(28_500, "database-2", 2);
     trial.runAt(28_500, () -> trial.cluster.electing = false);
     trial.runAt(28_500, () -> trial.cluster.toolReachable = true);
 
-    LoadInterval window = trial.runRound().stepWindows().get("fault");
-    assertThat(window.computeIdleMillis("database-1") > LoadRules.MAX_IDLE_MILLIS)
-        .isEqualTo(idleMillis > 0);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(idleMillis > 0);
   }
 
-  /** The tool detects the partition in 3 s. The stated 8 s put the partition at the last ack. */
+  /**
+   * The hook blocks the load at 20 s, and it or its background job partitions the primary at 25 s.
+   * The stated detection timeout of 8 s would put that partition at the last ack.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {10_000, 25_000, 27_000})
-  void idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout(long hookEndMillis) {
-    assertThat(measureIdleMillis(createExternalToolTrial(hookEndMillis))).isGreaterThan(4_500);
+  @CsvSource({
+    "10000, SILENT",
+    "20100, SILENT",
+    "20100, ERROR",
+    "20100, DISCONNECTED",
+    "25000, SILENT",
+    "27000, SILENT"
+  })
+  void idleTimeBeforeAPartitionShowsWithAnOverstatedDetectionTimeout(
+      long hookEndMillis, ProbeReply reply) {
+    FakeTrial trial = createExternalToolTrial(hookEndMillis);
+    trial.worker.probeReply = reply;
+
+    assertThat(trial.runAndCheckIdle()).isTrue();
   }
 
-  @Test
-  void endOfTheHookShowsAPartitionAtTheLastAck() {
-    assertThat(measureIdleMillis(createExternalToolTrial(20_100)))
-        .isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
-  }
-
-  /** The hook blocks the load at 20 s, so no commit waits for a replica. */
+  /** The hook cuts off the load at 20 s, so no commit waits for a replica. */
   @ParameterizedTest
   @CsvSource({
     "20100, 20000, false, false",
     "20100, 25000, false, true",
     "25000, 20000, false, false",
+    "25000, 20300, false, false",
     "25000, 25000, false, true",
+    "25000, 15000, false, true",
     "25000, 20000, true, false",
     "20100, 25000, true, true"
   })
-  void heartbeatsDateThePartitionOfAnIdlePrimary(
-      long hookEndMillis, long partitionMillis, boolean fenced, boolean expectedIdle) {
+  void hooksReportDatesThePartitionOfAnIdlePrimary(
+      long hookEndMillis, long reportMillis, boolean fenced, boolean expectedIdle) {
     FakeTrial trial = createExternalToolTrial(hookEndMillis);
-    trial.cluster.heartbeatReceivers = List.of("database-2", "database-3");
-    trial.runAt(partitionMillis, () -> trial.cluster.heartbeatReceivers = List.of());
+    scheduleEffect(trial, reportMillis, Effect.REPORT);
     if (fenced) {
-      trial.runAt(27_000, () -> trial.cluster.removeNode("database-1"));
+      scheduleEffect(trial, 27_000, Effect.KILL);
     }
 
-    assertThat(measureIdleMillis(trial) > LoadRules.MAX_IDLE_MILLIS).isEqualTo(expectedIdle);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expectedIdle);
   }
 
-  /**
-   * The hook blocks the load and returns, and its background job partitions the primary at 25 s.
-   * Without a heartbeat, the observations equal those of {@link
-   * #endOfTheHookShowsAPartitionAtTheLastAck}.
-   */
-  @Test
-  void idleTimeShowsBeforeAPartitionThatFollowsTheHook() {
-    long idleMillis = measureIdleMillis(createExternalToolTrial(20_100));
-
-    KnownIssue.expectFailure(
-        "overstated-detection-timeout",
-        () -> assertThat(idleMillis).isGreaterThan(LoadRules.MAX_IDLE_MILLIS));
-  }
-
-  /** The hook cuts off the load and then the replicas at 20 s. There is no heartbeat. */
+  /** The hook cuts off the workers and the controller at 20 s, and exits 5 s later. */
   @Test
   void slowHookDoesNotPostponeAPartitionWithoutAWaitingCommit() {
-    long idleMillis = measureIdleMillis(createExternalToolTrial(25_000));
+    FakeTrial trial = createExternalToolTrial(25_000);
+    scheduleEffect(trial, 20_000, Effect.PAUSE);
 
-    KnownIssue.expectFailure(
-        "slow-partition-hook",
-        () -> assertThat(idleMillis).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS));
+    assertThat(trial.runAndCheckIdle()).isFalse();
   }
 
-  /** Commit 1 waits from {@code waitMillis}, and {@code laterCommit}, if any, from 26 s. */
+  /** Commits wait from {@code waitMillis}, and from 26 s on, probes get {@code laterReply}. */
   @ParameterizedTest
-  @CsvSource({"20000, 1, false", "21000, 1, true", "20000, 2, true", "20000, , true"})
+  @CsvSource({
+    "20000, ADMITTED, false",
+    "21000, ADMITTED, true",
+    "20000, ERROR, true",
+    "20000, SILENT, true"
+  })
   void commitThatWaitsUntilTheElectionShowsThePartition(
-      long waitMillis, @Nullable Long laterCommit, boolean expectedIdle) {
+      long waitMillis, ProbeReply laterReply, boolean expectedIdle) {
     FakeTrial trial = createExternalToolTrial(27_000);
-    trial.runAt(waitMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
-    trial.runAt(
-        26_000,
-        () ->
-            trial.cluster.unconfirmedCommit =
-                laterCommit == null ? OptionalLong.empty() : OptionalLong.of(laterCommit));
+    scheduleEffect(trial, waitMillis, Effect.WAITING_COMMITS);
+    trial.runAt(26_000, () -> trial.worker.probeReply = laterReply);
 
-    assertThat(measureIdleMillis(trial) > LoadRules.MAX_IDLE_MILLIS).isEqualTo(expectedIdle);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expectedIdle);
   }
 
   @Test
   void lateAckDoesNotPostponeAPartitionThatAWaitingCommitShows() {
     FakeTrial trial = createExternalToolTrial(27_000);
-    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
+    scheduleEffect(trial, 20_000, Effect.WAITING_COMMITS);
     trial.runAt(22_000, () -> trial.worker.capacity = 100);
     trial.runAt(22_020, () -> trial.worker.capacity = 0);
 
-    assertThat(measureIdleMillis(trial)).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
+    assertThat(trial.runAndCheckIdle()).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"27000, false", "26700, false", "26000, true"})
   void fencingOfAPartitionedPrimaryIsNotTheEffect(long waitEndMillis, boolean expectedIdle) {
     FakeTrial trial = createExternalToolTrial(20_000);
-    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
-    trial.runAt(waitEndMillis, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
-    trial.runAt(27_000, () -> trial.cluster.removeNode("database-1"));
+    scheduleEffect(trial, 20_000, Effect.WAITING_COMMITS);
+    trial.runAt(waitEndMillis, () -> trial.worker.probeReply = ProbeReply.SILENT);
+    scheduleEffect(trial, 27_000, Effect.KILL);
 
-    assertThat(measureIdleMillis(trial) > LoadRules.MAX_IDLE_MILLIS).isEqualTo(expectedIdle);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expectedIdle);
   }
 
-  /** Other traffic, or the replicas' heartbeats, cross the links until the partition. */
-  @ParameterizedTest
-  @CsvSource({"true, 25000", "true, 20000", "false, 25000", "false, 20000"})
-  void contactWithTheReplicasShowsThatThePartitionCameLater(
-      boolean heartbeats, long partitionMillis) {
-    FakeTrial trial = createTrial(5_000, "8s");
-    for (long tickMillis = 10_000; tickMillis < 28_000; tickMillis += 100) {
-      long millis = tickMillis;
-      trial.runAt(
-          millis,
-          () -> {
-            long contactMillis = Math.min(millis, partitionMillis);
-            trial.cluster.replicaSilenceMillis = heartbeats ? millis - contactMillis + 100 : null;
-            trial.cluster.offset = heartbeats ? 0 : millis;
-            trial.cluster.setPrimary("database-1", 1, "first");
-            trial.cluster.setReplica("database-3", 1, "database-1");
-            trial.cluster.offset = heartbeats ? 0 : contactMillis;
-            trial.cluster.setReplica("database-2", 1, "database-1");
-          });
-    }
-    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
-
-    long expectedMillis = partitionMillis - 20_000;
-    assertThat(measureIdleMillis(trial)).isBetween(expectedMillis - 300, expectedMillis + 150);
-  }
-
-  @Test
-  void heartbeatsDoNotPostponeAPartitionThatDropsOnlyTheLog() {
-    assertThat(measureIdleMillis(createOneWayPartition(true)))
-        .isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
-  }
-
-  /** Only the waiting commit differs from a blocked load beside an application's writes. */
-  @Test
-  void positionsDoNotPostponeAPartitionThatDropsOnlyConfirmations() {
-    FakeTrial trial = createOneWayPartition(false);
-    trial.runAt(20_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
-
-    assertThat(measureIdleMillis(trial)).isLessThanOrEqualTo(LoadRules.MAX_IDLE_MILLIS);
+  private static void scheduleEffect(FakeTrial trial, long millis, Effect effect) {
+    trial.runAt(
+        millis,
+        () -> {
+          switch (effect) {
+            case KILL -> trial.cluster.removeNode("database-1");
+            case PAUSE -> trial.cluster.silentNodes.add("database-1");
+            case DEMOTION -> trial.cluster.setReplica("database-1", 1, null);
+            case WAITING_COMMITS -> trial.worker.probeReply = ProbeReply.ADMITTED;
+            case REPORT ->
+                trial.agent.recordEvent(
+                    new Event(
+                        "agent", HookReport.EVENT_KIND, "", Map.of(HookReport.STEP, "fault")));
+          }
+        });
   }
 
   /** The acks end at 20 s, and a tool with a stated detection timeout of 8 s elects at 28 s. */
@@ -337,31 +328,7 @@ class ExternalWindowTest {
     return trial;
   }
 
-  /** The partition ends the acks at 20 s, and the stated detection timeout is accurate. */
-  private static FakeTrial createOneWayPartition(boolean dropsLog) {
-    FakeTrial trial = createTrial(5_000, "8s");
-    for (long tickMillis = 10_000; tickMillis < 28_000; tickMillis += 100) {
-      long millis = tickMillis;
-      trial.runAt(
-          millis,
-          () -> {
-            long contactMillis = Math.min(millis, 20_000);
-            trial.cluster.replicaSilenceMillis = (dropsLog ? 0 : millis - contactMillis) + 100;
-            trial.cluster.offset = millis;
-            trial.cluster.setPrimary("database-1", 1, "first");
-            trial.cluster.offset = dropsLog ? contactMillis : millis;
-            trial.cluster.setReplica("database-2", 1, "database-1");
-            trial.cluster.setReplica("database-3", 1, "database-1");
-          });
-    }
-    trial.runAt(28_000, () -> trial.cluster.setReplica("database-2", 2, null));
-    return trial;
-  }
-
-  private static FakeTrial createTrial(long idleMillis) {
-    return createTrial(idleMillis, "3s");
-  }
-
+  /** The acks end {@code idleMillis} before 25 s, and database-2 is promoted at 28.5 s. */
   private static FakeTrial createTrial(long idleMillis, String detectionTimeout) {
     FakeTrial trial =
         new FakeTrial(
@@ -371,9 +338,5 @@ class ExternalWindowTest {
     trial.electAt(28_500, "database-2", 2);
     trial.runAt(28_500, () -> trial.worker.capacity = 1_000);
     return trial;
-  }
-
-  private static long measureIdleMillis(FakeTrial trial) {
-    return trial.runRound().externalWindow().computeIdleMillis("database-1");
   }
 }

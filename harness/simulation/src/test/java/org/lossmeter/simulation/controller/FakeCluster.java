@@ -6,17 +6,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ClusterPort;
+import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ServerObservation;
 
@@ -34,21 +33,11 @@ final class FakeCluster implements ClusterPort {
   boolean electing;
   boolean toolReachable = true;
 
-  /** The only node on which {@link #unconfirmedCommit} waits; null for every node. */
-  @Nullable String waitingNode;
-
-  OptionalLong unconfirmedCommit = OptionalLong.empty();
-  Executor commitReplyExecutor = Runnable::run;
   String version = "1";
   String fsync = "on";
 
-  /** The offset in each status that is set from now on; likewise {@link #replicaSilenceMillis}. */
+  /** The offset in each status that is set from now on. */
   long offset;
-
-  @Nullable Long replicaSilenceMillis;
-
-  /** The replicas that a heartbeat in term 1 reaches; null if the database has no heartbeat. */
-  @Nullable List<String> heartbeatReceivers;
 
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
   private final Map<String, Runnable> lateReplyByNode = new TreeMap<>();
@@ -81,6 +70,18 @@ final class FakeCluster implements ClusterPort {
   /** Answers the last request to the silent {@code node} with its status at that request. */
   void deliverLateReply(String node) {
     lateReplyByNode.remove(node).run();
+  }
+
+  /** Returns the reply to an admission probe, unless {@code node} is a running primary. */
+  Optional<ProbeReply> findProbeFailure(String node) {
+    NodeStatus status = statuses.get(node);
+    if (silentNodes.contains(node)) {
+      return Optional.of(ProbeReply.SILENT);
+    }
+    if (status == null) {
+      return Optional.of(ProbeReply.DISCONNECTED);
+    }
+    return status.primary() ? Optional.empty() : Optional.of(ProbeReply.REFUSED);
   }
 
   Optional<String> findPrimary() {
@@ -129,26 +130,6 @@ final class FakeCluster implements ClusterPort {
   }
 
   @Override
-  public CompletableFuture<Void> sendHeartbeat(String primary) {
-    if (heartbeatReceivers == null) {
-      return CompletableFuture.failedFuture(new UnsupportedOperationException());
-    }
-    offset++;
-    setPrimary(primary, 1, "first");
-    heartbeatReceivers.forEach(replica -> setReplica(replica, 1, primary));
-    return Futures.createCompleted();
-  }
-
-  @Override
-  public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
-    OptionalLong commit =
-        waitingNode == null || waitingNode.equals(primary)
-            ? unconfirmedCommit
-            : OptionalLong.empty();
-    return CompletableFuture.supplyAsync(() -> commit, commitReplyExecutor);
-  }
-
-  @Override
   public CompletableFuture<ServerObservation> describeServer(String node) {
     return CompletableFuture.completedFuture(
         new ServerObservation(node, version, new TreeMap<>(Map.of("fsync", fsync))));
@@ -194,7 +175,6 @@ final class FakeCluster implements ClusterPort {
             position,
             false,
             false,
-            linearLog,
-            replicaSilenceMillis));
+            linearLog));
   }
 }

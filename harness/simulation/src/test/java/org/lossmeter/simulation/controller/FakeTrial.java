@@ -38,6 +38,10 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.rules.trial.AdmissionRule;
+import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.rules.trial.RoundLoad;
+import org.lossmeter.rules.trial.TrialFacts;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -228,6 +232,23 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   RoundObservation runRound() {
     runToRecording();
     return getObservations().rounds().get(0);
+  }
+
+  /** Runs the attempt, and returns what the rules know of its first round's load. */
+  RoundLoad runLoad() {
+    TrialRecord trial = runToRecording();
+    Observations observed = getObservations();
+    TrialFacts facts = TrialFacts.of(trial, observed, new RoleHistory(observed.roles()));
+    return RoundLoad.of(
+        trial, facts, observed.getRound(1), RoundLoad.indexHookReports(stagedEvents));
+  }
+
+  /** Runs the attempt, and returns whether load was missing at its reference step. */
+  boolean runAndCheckIdle() {
+    RoundLoad load = runLoad();
+    return new AdmissionRule(load)
+        .findSilence(load.observed().findReferenceStep().orElseThrow())
+        .isPresent();
   }
 
   Invalidity runToAbort() {

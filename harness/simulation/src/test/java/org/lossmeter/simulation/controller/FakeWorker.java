@@ -1,5 +1,7 @@
 package org.lossmeter.simulation.controller;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -8,12 +10,17 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerSamples;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.sample.LoadSampler;
+import org.lossmeter.load.sample.LoadState;
+import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.simulation.kernel.Simulator;
 
@@ -32,17 +39,17 @@ final class FakeWorker implements WorkerApi {
   /** The highest rate that the cluster acknowledges, in writes/s. */
   long capacity = 1_000_000;
 
-  /** Whether the status reports the writes beyond {@link #capacity} as rejected. */
-  boolean excessRejected;
-
   /** Whether the status attributes the writes beyond {@link #capacity} to {@code conditions}. */
   boolean excessStalled;
 
-  /** Whether too few replicas are the cause of those rejections. */
-  boolean replicaShortage;
-
   /** The node that acknowledges the writes; null for the first primary by name. */
   @Nullable String destination;
+
+  /**
+   * How a running primary answers a probe while {@link #capacity} is 0. Silence means that the load
+   * does not reach it, and admission that its commits wait.
+   */
+  ProbeReply probeReply = ProbeReply.SILENT;
 
   boolean repliesStalled;
   long limitRefusalCount;
@@ -58,15 +65,27 @@ final class FakeWorker implements WorkerApi {
   private final LoadSettings load;
   private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
   private final Map<String, CompletableFuture<Void>> nextAckByNode = new TreeMap<>();
+  private final List<PendingProbe> pendingProbes = new ArrayList<>();
+  private final LoadSampler sampler;
   private WorkerStatus.State state = WorkerStatus.State.READY;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private SlotCounters slots = SlotCounters.ZERO;
   private long elapsedMillis;
 
+  private record PendingProbe(String node, CompletableFuture<AdmissionProbe.Result> result) {}
+
   FakeWorker(Simulator simulator, FakeCluster cluster, LoadSettings load) {
     this.simulator = simulator;
     this.cluster = cluster;
     this.load = load;
+    this.sampler =
+        new LoadSampler(
+            "worker-1",
+            1,
+            load.timeout().toMillis(),
+            this::createProbe,
+            this::readLoadState,
+            simulator::getNowMillis);
   }
 
   /** Forgets the position in the load, as a new process does. */
@@ -103,7 +122,7 @@ final class FakeWorker implements WorkerApi {
                 slots.sent(),
                 slots.acknowledged(),
                 0,
-                excessRejected ? skipped : 0,
+                0,
                 skipped,
                 Map.copyOf(acknowledgedByNode),
                 0,
@@ -116,7 +135,7 @@ final class FakeWorker implements WorkerApi {
                 setupFailure,
                 repliesStalled,
                 limitRefusalCount,
-                excessRejected && replicaShortage ? skipped : 0));
+                0));
   }
 
   @Override
@@ -163,6 +182,56 @@ final class FakeWorker implements WorkerApi {
   }
 
   @Override
+  public CompletableFuture<WorkerSamples> listSamples(long maxAgeMillis, boolean endPeriod) {
+    return stopped
+        ? new CompletableFuture<>()
+        : delayReply(
+            CompletableFuture.completedFuture(sampler.listSamples(maxAgeMillis, endPeriod)));
+  }
+
+  private LoadState readLoadState() {
+    return new LoadState(
+        state == WorkerStatus.State.RUNNING,
+        slots.scheduled(),
+        slots.sent() + slots.skippedBackpressure(),
+        slots.skippedBackpressure(),
+        slots.stalled(),
+        Map.copyOf(acknowledgedByNode),
+        repliesStalled,
+        Optional.ofNullable(destination)
+            .or(cluster::findPrimary)
+            .map(node -> Map.of(node, new LoadState.Connections(node, capacity == 0 ? 1 : 0, 1)))
+            .orElse(Map.of()));
+  }
+
+  private AdmissionProbe createProbe(String node) {
+    return new AdmissionProbe() {
+      @Override
+      public CompletableFuture<Result> sendProbe() {
+        PendingProbe probe = new PendingProbe(node, new CompletableFuture<>());
+        pendingProbes.add(probe);
+        return probe.result();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private void answerProbes() {
+    for (PendingProbe probe : List.copyOf(pendingProbes)) {
+      ProbeReply reply =
+          cluster
+              .findProbeFailure(probe.node())
+              .orElse(capacity > 0 ? ProbeReply.ADMITTED : probeReply);
+      if (reply != ProbeReply.SILENT) {
+        pendingProbes.remove(probe);
+        probe.result().complete(new AdmissionProbe.Result(reply));
+      }
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> awaitAck(String node) {
     return nextAckByNode.computeIfAbsent(node, key -> new CompletableFuture<>());
   }
@@ -197,6 +266,10 @@ final class FakeWorker implements WorkerApi {
                 0,
                 sentCount,
                 excessStalled ? offeredCount - sentCount : 0));
+    if (!stopped) {
+      answerProbes();
+      sampler.handleTick(simulator.getNowMillis());
+    }
     simulator.scheduleTask(TICK_MILLIS * Simulator.MILLISECOND, this::handleTick);
   }
 }

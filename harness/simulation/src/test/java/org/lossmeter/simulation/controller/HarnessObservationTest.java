@@ -10,6 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.observation.HarnessObservation;
+import org.lossmeter.rules.trial.OfferRule;
+import org.lossmeter.rules.trial.RoundLoad;
 
 /** A stall begins at 10 s, and database-2 is promoted at 13 s. */
 class HarnessObservationTest {
@@ -23,11 +25,12 @@ class HarnessObservationTest {
     trial.runAt(70_000 - outageMillis, () -> trial.worker.stopped = outageMillis > 0);
     trial.runAt(72_000, () -> trial.worker.stopped = false);
 
-    HarnessObservation harness = trial.runRound().harness();
+    RoundLoad load = trial.runLoad();
+    HarnessObservation harness = load.observed().harness();
 
     assertThat(harness.scheduled()).isBetween(64_700L, 65_100L);
     assertThat(harness.scheduled() - harness.offered()).isCloseTo(outageMillis, within(300L));
-    assertThat(harness.outageMillis()).isCloseTo(outageMillis, within(300L));
+    assertThat(new OfferRule(load).computeOutageMillis()).isCloseTo(outageMillis, within(300L));
   }
 
   @Test
@@ -45,7 +48,7 @@ class HarnessObservationTest {
     trial.runAt(30_000, () -> trial.worker.replyDelayMillis = 5_000);
     trial.runAt(35_000, () -> trial.worker.replyDelayMillis = 0);
 
-    assertThat(trial.runRound().harness().outageMillis()).isLessThan(50);
+    assertThat(new OfferRule(trial.runLoad()).computeOutageMillis()).isLessThan(50);
   }
 
   @ParameterizedTest
@@ -161,7 +164,7 @@ class HarnessObservationTest {
     trial.runAt(stallMillis + 300, () -> trial.worker.repliesStalled = false);
     trial.runAt(12_000, () -> trial.cluster.removeNode("database-1"));
 
-    assertThat(trial.runRound().harness().stalledSteps().contains("fault")).isEqualTo(dropped);
+    assertThat(wereRepliesStalled(trial)).isEqualTo(dropped);
   }
 
   /** Unlike a killed primary, a partitioned one can still acknowledge. */
@@ -175,7 +178,12 @@ class HarnessObservationTest {
     trial.runAt(11_700, () -> trial.worker.repliesStalled = stalled);
     trial.runAt(12_300, () -> trial.worker.repliesStalled = false);
 
-    assertThat(trial.runRound().harness().stalledSteps().contains("fault")).isEqualTo(stalled);
+    assertThat(wereRepliesStalled(trial)).isEqualTo(stalled);
+  }
+
+  private static boolean wereRepliesStalled(FakeTrial trial) {
+    RoundLoad load = trial.runLoad();
+    return new OfferRule(load).wereRepliesStalled(load.observed().steps().get(0));
   }
 
   private static FakeTrial createTrial(String... steps) {

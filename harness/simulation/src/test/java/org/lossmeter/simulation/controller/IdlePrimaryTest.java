@@ -1,13 +1,16 @@
 package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.recording.history.ProbeReply.ADMITTED;
+import static org.lossmeter.recording.history.ProbeReply.DISCONNECTED;
+import static org.lossmeter.recording.history.ProbeReply.ERROR;
+import static org.lossmeter.recording.history.ProbeReply.SILENT;
 
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.history.ProbeReply;
 
 /** Replication stalls at 10 s, and database-2 is promoted at 18 s. */
 class IdlePrimaryTest {
@@ -28,7 +31,7 @@ class IdlePrimaryTest {
             "fault.steps=[{action: link-stall, target: primary, peers: %s}, {action: wait, duration: 5s}, %s]"
                 .formatted(peers, FakeTrial.KILL));
     trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
-    trial.cluster.unconfirmedCommit = commitWaits ? OptionalLong.of(1) : OptionalLong.empty();
+    trial.worker.probeReply = commitWaits ? ADMITTED : SILENT;
 
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
@@ -62,8 +65,8 @@ class IdlePrimaryTest {
   @Test
   void recordsAnIdlePrimaryAfterItsFallback() {
     FakeTrial trial = createPartition("semi-sync");
-    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
-    trial.runAt(14_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(14_000, () -> trial.worker.probeReply = SILENT);
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
@@ -81,8 +84,8 @@ class IdlePrimaryTest {
   @Test
   void successorsAcksDoNotExcuseIdleTimeBeforeTheElection() {
     FakeTrial trial = createPartition("semi-sync");
-    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
-    trial.runAt(12_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(12_000, () -> trial.worker.probeReply = SILENT);
     trial.runAt(15_500, () -> trial.cluster.setReplica("database-2", 2, null));
     trial.runAt(16_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
     trial.runAt(16_100, () -> trial.worker.destination = "database-2");
@@ -103,7 +106,7 @@ class IdlePrimaryTest {
     trial.electAt(11_000, "database-2", 2);
     trial.electAt(18_000, "database-3", 3);
 
-    assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expected);
   }
 
   /** The clients stay connected to the paused primary until after the promotion at 13 s. */
@@ -114,11 +117,11 @@ class IdlePrimaryTest {
             "fault.steps=[{name: fault, action: signal, signal: stop, target: primary, duration: 10s}]");
     trial.runAt(10_100, () -> trial.worker.capacity = 0);
     trial.electAt(13_000, "database-2", 2);
-    trial.runAt(13_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.of(1));
-    trial.runAt(14_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(13_000, () -> trial.worker.probeReply = ADMITTED);
+    trial.runAt(14_000, () -> trial.worker.probeReply = SILENT);
     trial.runAt(21_000, () -> trial.worker.capacity = 1_000);
 
-    assertThat(trial.runRound().harness().idleSteps()).isEmpty();
+    assertThat(trial.runAndCheckIdle()).isFalse();
   }
 
   /** The tool reports an election, or does not reply, from 10.5 s until the promotion. */
@@ -140,6 +143,7 @@ class IdlePrimaryTest {
             "{action: link-stall, target: replica-1, peers: primary}, {action: wait, duration: 5s}, "
                 + FakeTrial.KILL);
     scheduleToolElection(trial, reachable);
+    trial.worker.probeReply = DISCONNECTED;
     trial.runAt(12_000, () -> trial.worker.capacity = capacity);
 
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
@@ -147,16 +151,23 @@ class IdlePrimaryTest {
 
   /** HAProxy has no server while Patroni reports no leader. No client follows a Sentinel. */
   @ParameterizedTest
-  @CsvSource({"redis, sentinel, true", "postgresql, patroni, false"})
+  @CsvSource({
+    "redis, sentinel, SILENT, true",
+    "redis, sentinel, DISCONNECTED, true",
+    "postgresql, patroni, SILENT, true",
+    "postgresql, patroni, DISCONNECTED, false"
+  })
   void toolsElectionExcusesMissingAcksOnlyBehindARouter(
-      String database, String manager, boolean expected) {
+      String database, String manager, ProbeReply reply, boolean expected) {
     FakeTrial trial =
         createToolTrial(
             database,
             manager,
             "{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}");
     scheduleToolElection(trial, false);
+    trial.worker.probeReply = ADMITTED;
     trial.runAt(9_900, () -> trial.worker.capacity = 0);
+    trial.runAt(10_500, () -> trial.worker.probeReply = reply);
 
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
@@ -220,15 +231,15 @@ class IdlePrimaryTest {
             "failover.manager=" + manager,
             "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: %dms}, {name: fault, action: signal, signal: kill, target: database-2}]"
                 .formatted(killMillis - 10_000));
-    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
-    trial.cluster.waitingNode = waitingNode;
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(13_000, () -> trial.worker.probeReply = waitingNode == null ? ADMITTED : SILENT);
     trial.runAt(10_100, () -> trial.worker.capacity = 0);
     trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
     trial.runAt(13_000, () -> trial.worker.destination = "database-2");
     trial.runAt(13_100, () -> trial.worker.capacity = capacity);
     trial.electAt(18_000, "database-3", 3);
 
-    assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expected);
   }
 
   /** Both database-1 and database-2 are writable from 13 s until the kill at 16 s. */
@@ -252,27 +263,47 @@ class IdlePrimaryTest {
         new FakeTrial(
             "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 6s}, {name: fault, action: signal, signal: kill, target: %s}]"
                 .formatted(target));
-    trial.cluster.unconfirmedCommit = commitWaits ? OptionalLong.of(1) : OptionalLong.empty();
-    trial.cluster.waitingNode = "database-1";
+    trial.worker.probeReply = commitWaits ? ADMITTED : SILENT;
+    if (destination.equals("database-2")) {
+      trial.runAt(13_000, () -> trial.worker.probeReply = SILENT);
+    }
     trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
     trial.runAt(13_000, () -> trial.worker.destination = destination);
     trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
     trial.electAt(18_000, "database-3", 3);
 
-    assertThat(trial.runRound().harness().idleSteps().contains("fault")).isEqualTo(expected);
+    assertThat(trial.runAndCheckIdle()).isEqualTo(expected);
   }
 
-  /** A tool that fences the old primary in the network gives the same observations. */
+  /** The network stalls the old primary's clients at 15 s, while their commits wait. */
   @Test
   void recordsAnIdlePrimaryAfterAnExternalToolsPromotion() {
-    boolean idle = isIdleAtFault(createLateFallback("external"));
-
-    KnownIssue.expectFailure("client-stall-behind-waiting-commit", () -> assertThat(idle).isTrue());
+    assertThat(isIdleAtFault(createLateFallback("external"))).isTrue();
   }
 
-  /** With load, the cancels would have acknowledged commits from 12 s on. */
-  @Test
-  void recordsAnIdlePrimaryWhoseClientsCancelsDoNotArrive() {
+  /** The primary stops answering anyone at 12 s, while its commits wait. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void waitingCommitsDoNotExcuseASilentPrimaryUnderSentinel(boolean silent) {
+    FakeTrial trial =
+        createToolTrial(
+            "redis",
+            "sentinel",
+            "{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}");
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(10_000, () -> trial.worker.capacity = 0);
+    if (silent) {
+      trial.runAt(12_000, () -> trial.cluster.silentNodes.add("database-1"));
+      trial.runAt(18_000, trial.cluster.silentNodes::clear);
+    }
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(silent);
+  }
+
+  /** The network stalls the clients at 11 s, before their cancels can acknowledge commits. */
+  @ParameterizedTest
+  @CsvSource({"SILENT, true", "ADMITTED, false"})
+  void recordsAnIdlePrimaryWhoseClientsCancelsDoNotArrive(ProbeReply reply, boolean expected) {
     FakeTrial trial =
         new FakeTrial(
             "database.type=postgresql",
@@ -280,21 +311,20 @@ class IdlePrimaryTest {
             "load.timeout=2s",
             "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 5s}, %s]"
                 .formatted(FakeTrial.KILL));
-    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.worker.probeReply = ADMITTED;
     trial.runAt(10_000, () -> trial.worker.capacity = 0);
 
-    boolean idle = isIdleAtFault(trial);
+    trial.runAt(11_000, () -> trial.worker.probeReply = reply);
 
-    KnownIssue.expectFailure(
-        "stalled-cancel-behind-waiting-commit", () -> assertThat(idle).isTrue());
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
   private static FakeTrial createLateFallback(String manager) {
     FakeTrial trial = createPartition("semi-sync", manager);
-    trial.cluster.unconfirmedCommit = OptionalLong.of(1);
+    trial.worker.probeReply = ADMITTED;
     trial.runAt(12_500, () -> trial.cluster.setReplica("database-2", 2, null));
     trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
-    trial.runAt(15_000, () -> trial.cluster.unconfirmedCommit = OptionalLong.empty());
+    trial.runAt(15_000, () -> trial.worker.probeReply = SILENT);
     return trial;
   }
 
@@ -302,8 +332,8 @@ class IdlePrimaryTest {
   @CsvSource({
     "'action: external, hook: lag, expect: lag, target: primary', true",
     "'action: external, hook: kill, target: replica-1', true",
-    "'action: external, hook: kill, target: primary', false",
-    "'action: external, hook: switchover, expect: promotion, target: replica-1', false",
+    "'action: external, hook: kill, target: primary', true",
+    "'action: external, hook: switchover, expect: promotion, target: replica-1', true",
     "'action: signal, signal: stop, target: failover-manager', true",
     "'action: disk-stall, target: primary, duration: 1s', true"
   })
@@ -320,14 +350,16 @@ class IdlePrimaryTest {
   @ParameterizedTest
   @CsvSource({
     "'disk-delay, delay: 2ms', true",
-    "'disk-delay, delay: 500ms', false",
+    "'disk-delay, delay: 500ms', true",
     "'link-delay, peers: clients, delay: 1ms', true",
-    "'link-delay, peers: clients, delay: 500ms', false",
+    "'link-delay, peers: clients, delay: 500ms', true",
+    "'link-delay, peers: clients, delay: 700ms', false",
     "'link-delay, delay: 1ms', true",
     "'link-limit, peers: clients, bandwidth: 10000000', true",
     "'link-limit, peers: clients, bandwidth: 10000', false",
     "'periodic-pause, interval: 1s, delay: 10ms', true",
-    "'periodic-pause, interval: 1s, delay: 500ms', false",
+    "'periodic-pause, interval: 1s, delay: 500ms', true",
+    "'periodic-pause, interval: 1s, delay: 700ms', false",
     "'link-delay, peers: replicas, delay: 1s', true"
   })
   void delayExplainsOnlyAProportionalIdleTime(String action, boolean expected) {
@@ -375,33 +407,63 @@ class IdlePrimaryTest {
   @Test
   void recordsRejectionsDuringASlowdown() {
     FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
-    trial.worker.excessRejected = true;
+    trial.worker.probeReply = ERROR;
 
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "false, true"})
-  void onlyARejectionForTooFewReplicasShowsLoad(boolean replicaShortage, boolean expected) {
+  @CsvSource({"REFUSED, false", "ERROR, true", "DISCONNECTED, true"})
+  void onlyARejectionForTooFewReplicasShowsLoad(ProbeReply reply, boolean expected) {
     FakeTrial trial = createIdleTrial("link-stall, peers: replicas");
-    trial.worker.excessRejected = true;
-    trial.worker.replicaShortage = replicaShortage;
+    trial.worker.probeReply = reply;
 
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
-  /** The primary hangs at 12 s. A server whose buffers last for 2 s gives the same observations. */
-  @Test
-  void recordsAnUnrelatedHangDuringADiskStall() {
-    boolean idle = isIdleAtFault(createIdleTrial("disk-stall"));
+  /** The acks end at 12 s. Only Redis answers nothing while its fsync is stalled. */
+  @ParameterizedTest
+  @CsvSource({
+    "builtin, disk-stall, SILENT, true",
+    "builtin, disk-stall, ADMITTED, false",
+    "builtin, 'disk-delay, delay: 500ms', ADMITTED, false",
+    "postgresql, disk-stall, SILENT, true",
+    "redis, disk-stall, SILENT, false",
+    "builtin, 'link-delay, peers: clients, delay: 500ms', ADMITTED, false"
+  })
+  void recordsAnUnrelatedHangDuringADiskStall(
+      String database, String action, ProbeReply reply, boolean expected) {
+    FakeTrial trial = createIdleTrial(database, action);
+    trial.worker.probeReply = reply;
 
-    KnownIssue.expectFailure("step-masks-idle-primary", () -> assertThat(idle).isTrue());
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  /** The election at 13 s fences database-1, which then waits for its stalled disk. */
+  @ParameterizedTest
+  @CsvSource({"13000, false", "12000, true"})
+  void fenceExplainsSilenceDuringADiskStall(long silenceMillis, boolean expected) {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{name: fault, action: disk-stall, target: primary, duration: 6s}]");
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(10_000, () -> trial.worker.capacity = 0);
+    trial.runAt(silenceMillis, () -> trial.worker.probeReply = SILENT);
+    trial.runAt(13_000, () -> trial.cluster.setPrimary("database-2", 2, "first"));
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
   /** Applies {@code action} to the primary at 10 s. The acks end at 12 s, 3 s before the kill. */
   private static FakeTrial createIdleTrial(String action) {
+    return createIdleTrial("builtin", action);
+  }
+
+  private static FakeTrial createIdleTrial(String database, String action) {
     FakeTrial trial =
         new FakeTrial(
+            "database.type=" + database,
+            "failover.manager=" + (database.equals("redis") ? "sentinel" : "builtin"),
             "replication.mode=async",
             "fault.steps=[{target: primary, action: %s}, {action: wait, duration: 5s}, %s]"
                 .formatted(action, FakeTrial.KILL));
@@ -425,6 +487,6 @@ class IdlePrimaryTest {
 
   private static boolean isIdleAtFault(FakeTrial trial) {
     trial.electAt(18_000, "database-2", 2);
-    return trial.runRound().harness().idleSteps().contains("fault");
+    return trial.runAndCheckIdle();
   }
 }

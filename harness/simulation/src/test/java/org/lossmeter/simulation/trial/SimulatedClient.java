@@ -2,13 +2,14 @@ package org.lossmeter.simulation.trial;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.database.replication.WriteSession;
 import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.load.sample.LoadState;
 import org.lossmeter.load.worker.AckObserver;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.history.AckOrigin;
@@ -40,6 +41,7 @@ final class SimulatedClient {
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private Connection connection;
   private long nextSearchNanos;
+  private long openedCount;
 
   SimulatedClient(
       TrialEnvironment environment,
@@ -62,6 +64,14 @@ final class SimulatedClient {
   boolean isResolvedThrough(int sequence) {
     return pendingWrites.stream()
         .allMatch(write -> Identities.getSequence(write.writeId()) > sequence);
+  }
+
+  Map<String, LoadState.Connections> describeConnections() {
+    if (connection == null) {
+      return Map.of();
+    }
+    String node = connection.node.getName();
+    return Map.of(node, new LoadState.Connections(node, pendingWrites.size(), openedCount));
   }
 
   int getPendingCount() {
@@ -123,12 +133,16 @@ final class SimulatedClient {
           () -> {
             if (node.isPrimary()) {
               origin = createOrigin();
-              replies.execute(
-                  () ->
-                      process.runTask(
-                          () -> connection = Objects.requireNonNullElse(connection, this)));
+              replies.execute(() -> process.runTask(this::openUnlessConnected));
             }
           });
+    }
+
+    private void openUnlessConnected() {
+      if (connection == null) {
+        connection = this;
+        openedCount++;
+      }
     }
 
     void sendRequest(IoTask request) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.NodeStatus;
@@ -81,16 +80,6 @@ final class SimulatedClusterPort implements ClusterPort {
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
     return CompletableFuture.completedFuture(false);
-  }
-
-  @Override
-  public CompletableFuture<Void> sendHeartbeat(String primary) {
-    return CompletableFuture.failedFuture(new UnsupportedOperationException());
-  }
-
-  @Override
-  public CompletableFuture<OptionalLong> findUnconfirmedCommit(String primary) {
-    return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 
   @Override

@@ -19,7 +19,10 @@ import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
+import org.lossmeter.load.WorkerSamples;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.sample.LoadSampler;
+import org.lossmeter.load.sample.LoadState;
 import org.lossmeter.load.worker.AckObserver;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -39,6 +42,7 @@ final class SimulatedWorker implements WorkerApi {
   private final Executor ledgerChannel;
   private final SimulatedProcess process;
   private final SimulatedClient client;
+  private final LoadSampler sampler;
   private final int incarnation;
   private final int clientId;
   private final List<Runnable> unsentEntries = new ArrayList<>();
@@ -76,6 +80,15 @@ final class SimulatedWorker implements WorkerApi {
                         .withMillis(TimeUnit.MICROSECONDS.toMillis(micros))));
     client = new SimulatedClient(environment, plan.name(), process, acks, this::recordOutcome);
     clientId = (incarnation - 1) * load.workers() + plan.number();
+    sampler =
+        new LoadSampler(
+            plan.name(),
+            incarnation,
+            load.timeout().toMillis(),
+            node -> new SimulatedProbe(environment, plan.name(), process, node),
+            this::readLoadState,
+            () -> process.readClockNanos() / Simulator.MILLISECOND);
+    process.scheduleRepeatedly(() -> 100 * Simulator.MILLISECOND, sampler::recordSample);
     long tickNanos = TimeUnit.SECONDS.toNanos(load.workers()) / load.rate();
     process.scheduleRepeatedly(
         () -> environment.getSimulator().getRandom().nextLong(2 * tickNanos), this::handleTick);
@@ -142,7 +155,13 @@ final class SimulatedWorker implements WorkerApi {
   public CompletableFuture<WorkerStatus> stopLoad() {
     sendDueWrites();
     state = WorkerStatus.State.STOPPED;
+    sampler.stopProbing();
     return drained;
+  }
+
+  @Override
+  public CompletableFuture<WorkerSamples> listSamples(long maxAgeMillis, boolean endPeriod) {
+    return CompletableFuture.completedFuture(sampler.listSamples(maxAgeMillis, endPeriod));
   }
 
   @Override
@@ -217,6 +236,22 @@ final class SimulatedWorker implements WorkerApi {
       }
     }
     unsentEntries.add(() -> ledger.recordOutcome(writeId, outcome, origin));
+  }
+
+  private LoadState readLoadState() {
+    sendDueWrites();
+    long offeredCount = sentCount + skippedCount;
+    return new LoadState(
+        state == WorkerStatus.State.RUNNING,
+        offeredCount + droppedCount,
+        offeredCount,
+        offeredCount
+            - client.getPendingCount()
+            - outcomeCounts.getOrDefault(Outcome.ACKNOWLEDGED, 0L),
+        0,
+        Map.copyOf(acknowledgedByNode),
+        false,
+        client.describeConnections());
   }
 
   private WorkerStatus createStatus() {

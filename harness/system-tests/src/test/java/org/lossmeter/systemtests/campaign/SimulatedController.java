@@ -42,6 +42,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.SamplesBuilder;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -210,14 +211,15 @@ final class SimulatedController {
                 promotion.millis(), "database-2", NodeRole.PRIMARY, 2, "second", null, false)),
         List.of(
             new RoundObservation(
-                List.of(kill),
-                true,
-                fault.millis(),
-                LoadObservation.ZERO,
-                fault,
-                promotion,
-                end,
-                new ReadObservation("database-2", end.millis(), end.millis()))),
+                    List.of(kill),
+                    true,
+                    fault.millis(),
+                    LoadObservation.ZERO,
+                    fault,
+                    promotion,
+                    end,
+                    new ReadObservation("database-2", end.millis(), end.millis()))
+                .withSamples(SamplesBuilder.STEADY)),
         List.of(),
         List.of(),
         Stream.of("database-1", "database-2")

@@ -11,6 +11,8 @@ import org.lossmeter.settings.action.StepCheck;
 
 /** Refuses steps that cannot take effect, or that mix up the system under test and the harness. */
 final class StepValidator {
+  private static final String EVEN_WORKERS = "even-workers";
+
   private final TrialSettings settings;
   private final List<SourcedStep> sourcedSteps;
 
@@ -59,6 +61,10 @@ final class StepValidator {
     check.requireThat(
         !step.affectsLinks() || !peers.isEmpty(),
         "peers " + step.peers() + " match no process besides the targets");
+    check.requireThat(
+        settings.load().workers() > 1
+            || !(step.targets().contains(EVEN_WORKERS) || step.peers().contains(EVEN_WORKERS)),
+        "with load.workers: 1, even-workers selects no client, so one side of the split would have no load; set load.workers to 2 or more");
     step.parameters().validateStep(check);
   }
 

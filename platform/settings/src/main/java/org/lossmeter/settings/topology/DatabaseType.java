@@ -77,6 +77,11 @@ public interface DatabaseType {
     return false;
   }
 
+  /** Returns true if a server answers no request while one of its fsyncs is stalled. */
+  default boolean blocksDuringFsync() {
+    return false;
+  }
+
   /** Returns true if writes are transactions, of which a connection runs one at a time. */
   default boolean hasTransactions() {
     return false;

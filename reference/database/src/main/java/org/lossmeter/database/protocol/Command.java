@@ -6,6 +6,7 @@ import org.lossmeter.database.runtime.RefusedCommandException;
 /** The commands of the built-in database; docs/builtin-database.md describes them. */
 public enum Command {
   RPUSH(2, Integer.MAX_VALUE),
+  LPUSHX(2, 2),
   LRANGE(3, 3),
   LLEN(1, 1),
   SCAN(1, 5),

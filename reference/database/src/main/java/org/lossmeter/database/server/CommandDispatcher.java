@@ -84,6 +84,8 @@ public final class CommandDispatcher {
       throws IOException {
     switch (command) {
       case RPUSH -> listCommands.appendValues(requirePinnedTerm(connection), connection, request);
+      case LPUSHX ->
+          listCommands.admitEmptyWrite(requirePrimary(), request, connection.getOutput());
       case LRANGE -> connection.sendRange(listCommands.readRange(request));
       case LLEN ->
           Resp.writeInteger(

@@ -15,7 +15,7 @@ import org.lossmeter.database.state.StateStore;
 import org.lossmeter.network.Resp;
 import org.lossmeter.network.SendBuffer;
 
-/** {@code RPUSH}, {@code LRANGE} and {@code SCAN}. */
+/** {@code RPUSH}, {@code LPUSHX}, {@code LRANGE} and {@code SCAN}. */
 final class ListCommands {
   private static final int DEFAULT_SCAN_COUNT = 100;
   private static final int MAX_SCAN_COUNT = 100_000;
@@ -55,6 +55,18 @@ final class ListCommands {
     } else {
       primary.submitWrite(connection, request, 1);
     }
+  }
+
+  /** Lists are append-only, so {@code LPUSHX} accepts only an absent key, and stores nothing. */
+  void admitEmptyWrite(PrimaryRole primary, ByteSlices request, SendBuffer output)
+      throws IOException {
+    if (primary.isOverloaded()) {
+      throw new RefusedCommandException("NOREPLICAS too many writes await replication");
+    }
+    if (state.getListLength(request.copyBytes(1)) > 0) {
+      throw new RefusedCommandException("ERR LPUSHX supports only an absent key");
+    }
+    Resp.writeInteger(output, 0);
   }
 
   ListRange readRange(ByteSlices request) throws IOException {

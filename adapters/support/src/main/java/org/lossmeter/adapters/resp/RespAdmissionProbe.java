@@ -1,0 +1,148 @@
+package org.lossmeter.adapters.resp;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.AdmissionProbe;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.ConnectionFailures;
+import org.lossmeter.adapters.NodeResolver;
+import org.lossmeter.network.DirectHandler;
+import org.lossmeter.network.ReplyDelivery;
+import org.lossmeter.network.Resp;
+import org.lossmeter.network.SendBuffer;
+import org.lossmeter.recording.history.ProbeReply;
+
+/**
+ * Sends {@code LPUSHX} on an absent key, which is a write command that stores nothing. The {@code
+ * INFO} before it identifies the server, and reveals a {@code FAILOVER} that has paused the writes.
+ */
+public final class RespAdmissionProbe extends DirectHandler implements AdmissionProbe {
+  /** No key of the load has this name. */
+  private static final String ABSENT_KEY = "admission-probe";
+
+  private static final String REFUSAL_PATTERN =
+      "-(READONLY|NOREPLICAS|MASTERDOWN|LOADING|MISCONF)\\b.*";
+  private static final String DENIAL_PATTERN = "-(NOPERM|ERR unknown command)\\b.*";
+  private static final int MAX_LINE_BYTES = 4096;
+
+  private final BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector;
+  private final RespDialect dialect;
+  private final @Nullable NodeResolver resolver;
+  private final SendBuffer output = new SendBuffer();
+  private final StringBuilder line = new StringBuilder();
+  private CompletableFuture<Result> result = new CompletableFuture<>();
+  private @Nullable ChannelFuture connected;
+  private String replicationId = "";
+
+  /** The parameters are those of {@link RespWriteConnection#connect}. */
+  public RespAdmissionProbe(
+      BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
+      RespDialect dialect,
+      @Nullable NodeResolver resolver) {
+    this.connector = connector;
+    this.dialect = dialect;
+    this.resolver = resolver;
+  }
+
+  @Override
+  public CompletableFuture<Result> sendProbe() {
+    result = new CompletableFuture<>();
+    if (connected == null) {
+      connect();
+    } else if (connected.channel().isActive()) {
+      sendCommands();
+    } else {
+      result.complete(new Result(ProbeReply.DISCONNECTED));
+    }
+    return result;
+  }
+
+  private void connect() {
+    // conditions.timeout_share withholds no reply during a handshake.
+    ReplyDelivery delivery = new ReplyDelivery();
+    delivery.setInHandshake(true);
+    connected = connector.apply(this, delivery);
+    connected.addListener(
+        attempt -> {
+          if (!attempt.isSuccess()) {
+            result.complete(new Result(ConnectionFailures.classifyFailure(attempt.cause())));
+          }
+        });
+  }
+
+  private void sendCommands() {
+    output.writeBytes(Resp.encodeRequest(List.of("INFO", "replication")));
+    output.writeBytes(Resp.encodeRequest(List.of("LPUSHX", dialect.keyPrefix() + ABSENT_KEY, "")));
+    sendBuffer(output);
+  }
+
+  @Override
+  public void close() {
+    if (connected != null) {
+      connected.channel().close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext activeContext) {
+    dialect.setupCommands().forEach(command -> output.writeBytes(Resp.encodeRequest(command)));
+    sendCommands();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext inactiveContext) {
+    result.complete(new Result(ProbeReply.DISCONNECTED));
+  }
+
+  @Override
+  protected void receiveBytes(byte[] bytes, int length) throws IOException {
+    for (int index = 0; index < length; index++) {
+      char next = (char) Byte.toUnsignedInt(bytes[index]);
+      if (next == '\n') {
+        acceptLine(line.toString());
+        line.setLength(0);
+      } else if (next != '\r' && line.length() < MAX_LINE_BYTES) {
+        line.append(next);
+      }
+    }
+  }
+
+  /** No line of {@code INFO} begins like an integer or an error. */
+  private void acceptLine(String text) {
+    if (text.startsWith("master_replid:")) {
+      replicationId = text.substring(text.indexOf(':') + 1);
+    } else if (text.startsWith(":")) {
+      reportAdmission(result);
+    } else if (text.matches(REFUSAL_PATTERN)
+        || (text.startsWith("master_failover_state:") && !text.endsWith(":no-failover"))) {
+      result.complete(new Result(ProbeReply.REFUSED));
+    } else if (text.matches(DENIAL_PATTERN)) {
+      result.completeExceptionally(
+          new PermanentSetupException(
+              "the load's user needs the commands INFO and LPUSHX: "
+                  + RespErrors.removeArguments(text.substring(1))));
+    } else if (text.startsWith("-")) {
+      result.complete(new Result(ProbeReply.ERROR));
+    }
+  }
+
+  private void reportAdmission(CompletableFuture<Result> pending) {
+    if (resolver == null) {
+      pending.complete(new Result(ProbeReply.ADMITTED));
+      return;
+    }
+    resolver
+        .resolveNode(replicationId)
+        .whenCompleteAsync(
+            (node, failure) ->
+                pending.complete(
+                    new Result(failure == null ? ProbeReply.ADMITTED : ProbeReply.ERROR, node)),
+            getContext().executor());
+  }
+}
