@@ -12,7 +12,8 @@ import org.lossmeter.settings.Role;
  *
  * @param durationStart the promotion from which the agent counts the step's duration; null unless
  *     {@link #stopsControllerUntilPromotion}
- * @param highestTerm for a {@code promote} step, the highest term that any node has reported
+ * @param highestTerm for a {@code promote} step, a term that is at least any that a node has
+ *     reported or an earlier step has assigned
  * @param removesPower whether this SIGSTOP is the instant of a power cut, which also ends the
  *     targets' syncs and traffic
  */
@@ -40,7 +41,8 @@ public record BoundStep(
     return new BoundStep(id, step, targets, peers, durationStart, highestTerm, true);
   }
 
-  /** Returns a term for the promotion of {@code target} that no other target gets. */
+  /** Returns a term for the promotion of {@code target} that no other target gets. It raises
+   * only the step of {@link org.lossmeter.common.Terms}, so that every later election outranks it. */
   public long computePromotionTerm(String target) {
     return computePromotionTerm(highestTerm, targets, target);
   }

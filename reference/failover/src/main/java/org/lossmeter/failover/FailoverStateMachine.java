@@ -1,5 +1,6 @@
 package org.lossmeter.failover;
 
+import org.lossmeter.common.Terms;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -243,7 +244,7 @@ public final class FailoverStateMachine {
   private void repointStaleNodes() {
     PrimaryMonitor primary = cluster.findServingPrimary();
     // Early in term 1, whoever initializes the cluster is still attaching the replicas.
-    if (primary == null || (primary.getTerm() == 1 && !primary.isOlderThan(detectionTimeout))) {
+    if (primary == null || (primary.getTerm() == Terms.FIRST && !primary.isOlderThan(detectionTimeout))) {
       return;
     }
     for (String node : nodes) {

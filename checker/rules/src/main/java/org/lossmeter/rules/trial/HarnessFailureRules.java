@@ -265,17 +265,14 @@ public record HarnessFailureRules(
   }
 
   /**
-   * A failed step explains a cluster without a single primary, but no failed read of one. Two
-   * primaries after a stall are the failover tool's.
+   * A failed step explains a cluster without a single primary, but no failed read of one. A stalled
+   * step explains only that the node which it was to promote is no primary.
    */
   private static Invalidity attributeToStep(
       int number, RoundObservation round, Invalidity failure) {
     return findFailedStep(round)
         .filter(step -> failure.reason() != Reason.FINAL_READ_FAILED)
-        .filter(
-            step ->
-                step.failure() != StepObservation.Failure.AGENT_STALLED
-                    || failure.reason() != Reason.MULTIPLE_PRIMARIES)
+        .or(() -> findStalledPromotion(round).filter(step -> failure.reason() == Reason.NO_PRIMARY))
         .map(
             step ->
                 InvalidityRules.describeHarnessError(
@@ -284,6 +281,13 @@ public record HarnessFailureRules(
                     .withCause(Invalidity.Cause.STEP_FAILED)
                     .withFirstDisturbedRound(number))
         .orElse(failure);
+  }
+
+  private static Optional<StepObservation> findStalledPromotion(RoundObservation round) {
+    return round.steps().stream()
+        .filter(step -> step.action().equals("promote"))
+        .filter(step -> step.failure() == StepObservation.Failure.AGENT_STALLED)
+        .findFirst();
   }
 
   static Optional<StepObservation> findFailedStep(RoundObservation round) {

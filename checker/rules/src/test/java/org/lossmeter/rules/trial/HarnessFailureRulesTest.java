@@ -204,6 +204,13 @@ class HarnessFailureRulesTest {
   }
 
   @Test
+  void stalledStepExcusesAMissingPrimaryOnlyIfItWasToPromoteOne() {
+    assertThat(attributeFailure(createStalledStep("promote"), NO_PRIMARY).cause())
+        .isEqualTo(Cause.STEP_FAILED);
+    assertThat(attributeFailure(createStalledStep("signal"), NO_PRIMARY).cause()).isNull();
+  }
+
+  @Test
   void threeConsecutiveRoundsWithFailedStepsEndTheTrial() {
     RoundObservation failed = createFailedStep().trial().observations().getRound(1);
 
@@ -267,6 +274,17 @@ class HarnessFailureRulesTest {
   @CsvSource({"59999,false", "60000,true"})
   void agentIsLostAfterItsLease(long silenceMillis, boolean expected) {
     assertThat(HarnessFailureRules.isLost(Duration.ofMillis(silenceMillis))).isEqualTo(expected);
+  }
+
+  private static Recording createStalledStep(String action) {
+    return MachineFaults.editTrial(
+        createRecording(Kind.EXITED, "ledger-1", 0),
+        trial ->
+            trial
+                .withObject("/observations/rounds/0/steps/0")
+                .put("action", action)
+                .put("status", "unconfirmed")
+                .put("failure", "agent_stalled"));
   }
 
   private static Recording createFailedStep() {

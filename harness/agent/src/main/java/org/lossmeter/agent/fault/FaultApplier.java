@@ -229,7 +229,7 @@ public final class FaultApplier {
       runCommand(
           (operator, target) ->
               serverCommands.promoteNode(
-                  operator, target.getName(), bound.computePromotionTerm(target.getName())));
+                  operator, target.getName(), bound));
     }
 
     @Override

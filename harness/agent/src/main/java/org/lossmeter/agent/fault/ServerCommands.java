@@ -1,5 +1,6 @@
 package org.lossmeter.agent.fault;
 
+import org.lossmeter.control.BoundStep;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +34,10 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
   }
 
   /**
-   * The old primary is not told. Under the built-in manager, the target needs a term of its own,
-   * which is at least {@code minTerm}.
+   * The old primary is not told. Under the built-in manager, the target needs a term of its own.
+   * It may have been fenced in a term that the controller has not seen yet.
    */
-  Effect promoteNode(NodeOperator operator, String node, long minTerm) throws IOException {
+  Effect promoteNode(NodeOperator operator, String node, BoundStep step) throws IOException {
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
       NodeStatus before = observer.getStatus(node);
       if (before.primary()) {
@@ -44,7 +45,7 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
       }
       FailoverSettings failover = context.plan().settings().failover();
       if (failover.hasBuiltinManager()) {
-        long term = Math.max(minTerm, before.term() + 1);
+        long term = step.withHighestTerm(Math.max(step.highestTerm(), before.term())).computePromotionTerm(node);
         observer.getAdmin().fence(node, term);
         observer.getAdmin().promote(node, term, listOtherNodes(node), failover.applyBacklog());
       } else {

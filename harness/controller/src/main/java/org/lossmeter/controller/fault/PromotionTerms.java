@@ -25,13 +25,17 @@ public record PromotionTerms(List<RoleObservation> roles) {
    * need not show it, because a later step can kill the node before the next poll.
    */
   public boolean hasAssignedHigherTerm(List<StepObservation> steps, String node, long term) {
-    return steps.stream()
-        .filter(step -> step.action().equals(Action.PROMOTE.getLabel()))
-        .filter(step -> step.countEffects(node) > 0)
-        .anyMatch(
-            step ->
-                BoundStep.computePromotionTerm(
-                        findHighestTerm(step.startMillis()), step.targets(), node)
-                    > term);
+    int earlierCount = 0;
+    for (StepObservation step : steps) {
+      if (step.action().equals(Action.PROMOTE.getLabel()) && !step.wasSkipped()) {
+        long highestTerm = findHighestTerm(step.startMillis()) + earlierCount;
+        if (step.countEffects(node) > 0
+            && BoundStep.computePromotionTerm(highestTerm, step.targets(), node) > term) {
+          return true;
+        }
+        earlierCount += step.targets().size();
+      }
+    }
+    return false;
   }
 }

@@ -61,11 +61,15 @@ public final class StepInjector {
    * Fails unless the agent of each of {@code targets} confirms it.
    */
   public CompletableFuture<Void> healProcesses(String idPrefix, List<String> targets) {
+    return healProcesses(idPrefix, targets, APPLY_TIMEOUT);
+  }
+
+  private CompletableFuture<Void> healProcesses(String idPrefix, List<String> targets, Duration expiry) {
     return callHosts(
             targets,
             listAllProcesses(),
             APPLY_TIMEOUT,
-            agent -> agent.revertFaults(idPrefix, APPLY_TIMEOUT))
+            agent -> agent.revertFaults(idPrefix, expiry))
         .thenCompose(
             replies -> Futures.awaitAll(agents.getHosts(targets).stream().map(replies::get)));
   }
@@ -151,10 +155,11 @@ public final class StepInjector {
     return endSilence(processes).exceptionally(failure -> null);
   }
 
+  /** Expires with the restart that follows, which must not start a node with silent links. */
   private CompletableFuture<Void> endSilence(List<String> processes) {
     return Futures.awaitAll(
         processes.stream()
-            .map(process -> healProcesses(formatSilenceId(process), List.of(process))));
+            .map(process -> healProcesses(formatSilenceId(process), List.of(process), RESTART_TIMEOUT)));
   }
 
   private BoundStep bindSilence(String target) {

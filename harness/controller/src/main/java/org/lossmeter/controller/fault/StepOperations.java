@@ -51,6 +51,7 @@ final class StepOperations implements StepDriver {
   /** What the steps of one fault share. {@code heal} ends all their effects. */
   record FaultState(
       List<ApplyStall> activeStalls,
+      List<String> promotionTargets,
       ReactionWatch reaction,
       Supplier<CompletableFuture<Void>> heal) {}
 
@@ -152,7 +153,7 @@ final class StepOperations implements StepDriver {
     return injector
         .sendStep(
             getStep().action() == Action.PROMOTE
-                ? request.withHighestTerm(findHighestTerm())
+                ? request.withHighestTerm(reserveTerms())
                 : request)
         .whenComplete(
             (unused, failure) ->
@@ -162,9 +163,12 @@ final class StepOperations implements StepDriver {
                         && !(Failures.unwrapFailure(failure) instanceof TimeoutException));
   }
 
-  private long findHighestTerm() {
+  /** A target of an earlier step may have died before a poll showed its term. */
+  private long reserveTerms() {
+    int earlierCount = fault.promotionTargets().size();
+    fault.promotionTargets().addAll(bound.targets());
     return new PromotionTerms(context.monitor().listObservations())
-        .findHighestTerm(context.clock().getMillis());
+        .findHighestTerm(context.clock().getMillis()) + earlierCount;
   }
 
   @Override

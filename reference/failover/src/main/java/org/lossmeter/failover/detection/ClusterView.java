@@ -1,5 +1,6 @@
 package org.lossmeter.failover.detection;
 
+import org.lossmeter.common.Terms;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +89,7 @@ public final class ClusterView {
 
   /** Returns a term above every term that was seen or allocated before. */
   public long allocateTerm() {
-    raiseTerm(highestTerm + 1);
+    raiseTerm(Terms.computeNextElection(highestTerm));
     return highestTerm;
   }
 
@@ -156,7 +157,7 @@ public final class ClusterView {
       return primary.detectFailure(isResponsive(primary.getNode()), detectionTimeout, syncTimeout);
     }
     // Term 1 without a primary or a restart is a cluster that is still being initialized.
-    return (highestTerm > 1 || restartedNodeSeen)
+    return (highestTerm > Terms.FIRST || restartedNodeSeen)
             && clock.hasElapsed(highestTermStartNanos, detectionTimeout)
         ? FailoverCause.NO_PRIMARY
         : null;

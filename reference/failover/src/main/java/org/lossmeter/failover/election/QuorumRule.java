@@ -1,5 +1,6 @@
 package org.lossmeter.failover.election;
 
+import org.lossmeter.common.Terms;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,7 +75,7 @@ final class QuorumRule {
    * of that term, which follows every write that earlier terms acknowledged.
    */
   private boolean hasPreviousTermRecord(List<NodeStatus> voters, long oldTerm) {
-    return term == oldTerm + 1
+    return term == Terms.computeNextElection(oldTerm)
         && voters.stream().anyMatch(voter -> voter.received().term() == oldTerm);
   }
 }
