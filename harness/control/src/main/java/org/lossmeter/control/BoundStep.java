@@ -41,8 +41,10 @@ public record BoundStep(
     return new BoundStep(id, step, targets, peers, durationStart, highestTerm, true);
   }
 
-  /** Returns a term for the promotion of {@code target} that no other target gets. It raises
-   * only the step of {@link org.lossmeter.common.Terms}, so that every later election outranks it. */
+  /**
+   * Returns a term for the promotion of {@code target} that no other target gets. It raises only
+   * the step of {@link org.lossmeter.common.Terms}, so that every later election outranks it.
+   */
   public long computePromotionTerm(String target) {
     return computePromotionTerm(highestTerm, targets, target);
   }

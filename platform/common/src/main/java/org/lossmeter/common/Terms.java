@@ -9,7 +9,11 @@ public final class Terms {
   /** The term in which a cluster is initialized. */
   public static final long FIRST = 1;
 
-  private static final long STEPS_PER_ELECTION = 1;
+  /**
+   * Exceeds the targets of all {@code promote} steps between two elections, and keeps a term within
+   * MariaDB's 32-bit replication domain for 400,000 elections.
+   */
+  private static final long STEPS_PER_ELECTION = 10_000;
 
   private Terms() {}
 

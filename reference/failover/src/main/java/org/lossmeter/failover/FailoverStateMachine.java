@@ -1,6 +1,5 @@
 package org.lossmeter.failover;
 
-import org.lossmeter.common.Terms;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Terms;
 import org.lossmeter.failover.detection.ActiveClock;
 import org.lossmeter.failover.detection.ClusterView;
 import org.lossmeter.failover.detection.FailoverCause;
@@ -244,7 +244,8 @@ public final class FailoverStateMachine {
   private void repointStaleNodes() {
     PrimaryMonitor primary = cluster.findServingPrimary();
     // Early in term 1, whoever initializes the cluster is still attaching the replicas.
-    if (primary == null || (primary.getTerm() == Terms.FIRST && !primary.isOlderThan(detectionTimeout))) {
+    if (primary == null
+        || (primary.getTerm() == Terms.FIRST && !primary.isOlderThan(detectionTimeout))) {
       return;
     }
     for (String node : nodes) {

@@ -10,8 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Position;
+import org.lossmeter.common.Terms;
 
 class PromotionTest {
+  private static final long SECOND_TERM = Terms.computeNextElection(Terms.FIRST);
+  private static final long THIRD_TERM = Terms.computeNextElection(SECOND_TERM);
+
   @Test
   void fencesThenPromotesThenRepoints() {
     FakeCluster cluster = createClusterWithDeadPrimary();
@@ -20,18 +24,18 @@ class PromotionTest {
 
     assertThat(cluster.commands)
         .containsExactly(
-            new NodeCommand.Fence("database-2", 2),
-            new NodeCommand.Fence("database-3", 2),
-            new NodeCommand.Promote("database-3", 2, List.of("database-2"), true),
-            new NodeCommand.Repoint("database-2", 2, "database-3"));
+            new NodeCommand.Fence("database-2", SECOND_TERM),
+            new NodeCommand.Fence("database-3", SECOND_TERM),
+            new NodeCommand.Promote("database-3", SECOND_TERM, List.of("database-2"), true),
+            new NodeCommand.Repoint("database-2", SECOND_TERM, "database-3"));
     assertThat(cluster.events)
         .map(event -> event.kind() + " " + event.node() + " " + event.details())
         .containsExactly(
             "failure_detected database-1 {cause=unreachable, term=1}",
-            "candidate_unreachable database-1 {term=2}",
-            "candidate_position database-2 {applied=100, received=100, term=2, unit=records}",
-            "candidate_position database-3 {applied=50, received=200, term=2, unit=records}",
-            "promotion database-3 {policy=most-received, term=2}");
+            "candidate_unreachable database-1 {term=10000}",
+            "candidate_position database-2 {applied=100, received=100, term=10000, unit=records}",
+            "candidate_position database-3 {applied=50, received=200, term=10000, unit=records}",
+            "promotion database-3 {policy=most-received, term=10000}");
   }
 
   @ParameterizedTest
@@ -53,8 +57,8 @@ class PromotionTest {
   @Test
   void comparesTermOfLastRecordBeforeOffset() {
     FakeCluster cluster = createClusterWithDeadPrimary();
-    cluster.nodes.forEach(node -> node.term = 2);
-    cluster.firstReplica.received = new Position(2, 101);
+    cluster.nodes.forEach(node -> node.term = SECOND_TERM);
+    cluster.firstReplica.received = new Position(SECOND_TERM, 101);
 
     cluster.advanceSeconds(4);
 
@@ -91,7 +95,7 @@ class PromotionTest {
     FakeCluster cluster = createClusterWithDeadPrimary("replication.mode=" + mode);
     cluster.secondReplica.reachable = false;
     cluster.advanceSeconds(60);
-    assertThat(cluster.commands).containsExactly(new NodeCommand.Fence("database-2", 2));
+    assertThat(cluster.commands).containsExactly(new NodeCommand.Fence("database-2", SECOND_TERM));
 
     cluster.secondReplica.restartProcess();
     cluster.advanceSeconds(1);
@@ -174,13 +178,13 @@ class PromotionTest {
     FakeCluster cluster =
         createClusterWithDeadPrimary("replication.ack_point=receive", "fault.count=" + roundCount);
     cluster.advanceSeconds(10);
-    cluster.firstReplica.received = new Position(2, 300);
+    cluster.firstReplica.received = new Position(SECOND_TERM, 300);
     cluster.secondReplica.restartProcess();
 
     cluster.advanceSeconds(4);
 
     assertThat(cluster.firstReplica.primary).isTrue();
-    assertThat(cluster.firstReplica.term).isEqualTo(3);
+    assertThat(cluster.firstReplica.term).isEqualTo(THIRD_TERM);
     assertThat(cluster.secondReplica.primary).isFalse();
   }
 
@@ -193,7 +197,7 @@ class PromotionTest {
     cluster.advanceSeconds(10);
 
     assertOnlyPrimary(cluster, "database-1");
-    assertThat(cluster.oldPrimary.term).isEqualTo(2);
+    assertThat(cluster.oldPrimary.term).isEqualTo(SECOND_TERM);
   }
 
   @Test
@@ -223,7 +227,7 @@ class PromotionTest {
     FakeCluster cluster = createClusterWithDeadPrimary();
     cluster.commandHook =
         command -> {
-          if (command instanceof NodeCommand.Promote promote && promote.term() == 2) {
+          if (command instanceof NodeCommand.Promote promote && promote.term() == SECOND_TERM) {
             cluster.secondReplica.reachable = false;
           }
         };
@@ -234,7 +238,7 @@ class PromotionTest {
     cluster.advanceSeconds(1);
 
     assertOnlyPrimary(cluster, "database-3");
-    assertThat(cluster.secondReplica.term).isEqualTo(3);
+    assertThat(cluster.secondReplica.term).isEqualTo(THIRD_TERM);
   }
 
   @ParameterizedTest
@@ -259,15 +263,15 @@ class PromotionTest {
   @Test
   void neverReusesTermOfEarlierManagerProcess() throws IOException {
     FakeCluster cluster = new FakeCluster();
-    cluster.firstReplica.adoptTerm(2);
+    cluster.firstReplica.adoptTerm(SECOND_TERM);
     cluster.secondReplica.executeCommand(
-        new NodeCommand.Promote("database-3", 2, List.of("database-2"), true));
+        new NodeCommand.Promote("database-3", SECOND_TERM, List.of("database-2"), true));
     cluster.nodes.forEach(node -> node.reachable = false);
     cluster.oldPrimary.restartProcess();
     cluster.oldPrimary.upstream = "database-2";
     cluster.restartManager();
     cluster.advanceSeconds(5);
-    assertThat(cluster.oldPrimary.term).isEqualTo(2);
+    assertThat(cluster.oldPrimary.term).isEqualTo(SECOND_TERM);
 
     cluster.firstReplica.reachable = true;
     cluster.advanceSeconds(1);
@@ -275,7 +279,7 @@ class PromotionTest {
     assertThat(cluster.nodes)
         .filteredOn(node -> node.reachable && node.primary)
         .singleElement()
-        .matches(node -> node.term == 3);
+        .matches(node -> node.term == THIRD_TERM);
   }
 
   /** database-3 has received more than database-2, but applied less. */

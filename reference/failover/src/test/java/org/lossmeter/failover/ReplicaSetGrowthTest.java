@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Terms;
 import org.lossmeter.failover.detection.ActiveClock;
 import org.lossmeter.failover.detection.FailoverCause;
 import org.lossmeter.failover.detection.PrimaryMonitor;
@@ -32,7 +33,7 @@ class ReplicaSetGrowthTest {
     TrialSettings settings = SettingsLoader.load(null, List.of(), 2);
     Election election =
         new Election(
-            2,
+            Terms.computeNextElection(Terms.FIRST),
             FailoverCause.UNREACHABLE,
             List.of("a", "b", "c", "d", "e"),
             settings,

@@ -3,6 +3,7 @@ package org.lossmeter.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Terms;
 
 class SwitchoverTest {
   @Test
@@ -11,7 +12,9 @@ class SwitchoverTest {
 
     cluster.manager.requestSwitchover();
 
-    assertThat(cluster.commands).containsExactly(new NodeCommand.Fence("database-1", 2));
+    assertThat(cluster.commands)
+        .containsExactly(
+            new NodeCommand.Fence("database-1", Terms.computeNextElection(Terms.FIRST)));
     cluster.advanceSeconds(1);
     assertThat(cluster.firstReplica.primary).isTrue();
   }

@@ -230,8 +230,8 @@ class SuccessorRulesTest {
   @CsvSource({
     "true, 1, 1, 0",
     "false, 1, 1, 0",
-    "true, 1, 3000, 21",
-    "false, 1, 3000, 21",
+    "true, 1, 30000, 21",
+    "false, 1, 30000, 21",
     "true, 2, 1, 21"
   })
   void onlyItsOriginRulesOutAnElectionOfASilentPrimary(

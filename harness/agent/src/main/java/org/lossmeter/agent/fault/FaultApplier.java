@@ -227,9 +227,7 @@ public final class FaultApplier {
     @Override
     public void promoteTargets() throws IOException {
       runCommand(
-          (operator, target) ->
-              serverCommands.promoteNode(
-                  operator, target.getName(), bound));
+          (operator, target) -> serverCommands.promoteNode(operator, target.getName(), bound));
     }
 
     @Override

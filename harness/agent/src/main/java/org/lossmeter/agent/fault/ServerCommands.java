@@ -1,6 +1,5 @@
 package org.lossmeter.agent.fault;
 
-import org.lossmeter.control.BoundStep;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessPlan;
@@ -34,8 +34,8 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
   }
 
   /**
-   * The old primary is not told. Under the built-in manager, the target needs a term of its own.
-   * It may have been fenced in a term that the controller has not seen yet.
+   * The old primary is not told. Under the built-in manager, the target needs a term of its own. It
+   * may have been fenced in a term that the controller has not seen yet.
    */
   Effect promoteNode(NodeOperator operator, String node, BoundStep step) throws IOException {
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
@@ -45,7 +45,9 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
       }
       FailoverSettings failover = context.plan().settings().failover();
       if (failover.hasBuiltinManager()) {
-        long term = step.withHighestTerm(Math.max(step.highestTerm(), before.term())).computePromotionTerm(node);
+        long term =
+            step.withHighestTerm(Math.max(step.highestTerm(), before.term()))
+                .computePromotionTerm(node);
         observer.getAdmin().fence(node, term);
         observer.getAdmin().promote(node, term, listOtherNodes(node), failover.applyBacklog());
       } else {

@@ -71,7 +71,8 @@ public final class FaultRun {
     this.triggers = new TriggerWatch(context, primary);
     this.binding = new TargetBinding(context.plan().settings(), primary, draw.targetSeed());
     StepOperations.FaultState state =
-        new StepOperations.FaultState(new ArrayList<>(), new ArrayList<>(), reaction, this::liftEffects);
+        new StepOperations.FaultState(
+            new ArrayList<>(), new ArrayList<>(), reaction, this::liftEffects);
     for (FaultStep step : draw.steps()) {
       steps.add(new StepRun(context, idPrefix + steps.size() + "/", step, binding, state));
     }

@@ -64,7 +64,8 @@ public final class StepInjector {
     return healProcesses(idPrefix, targets, APPLY_TIMEOUT);
   }
 
-  private CompletableFuture<Void> healProcesses(String idPrefix, List<String> targets, Duration expiry) {
+  private CompletableFuture<Void> healProcesses(
+      String idPrefix, List<String> targets, Duration expiry) {
     return callHosts(
             targets,
             listAllProcesses(),
@@ -159,7 +160,9 @@ public final class StepInjector {
   private CompletableFuture<Void> endSilence(List<String> processes) {
     return Futures.awaitAll(
         processes.stream()
-            .map(process -> healProcesses(formatSilenceId(process), List.of(process), RESTART_TIMEOUT)));
+            .map(
+                process ->
+                    healProcesses(formatSilenceId(process), List.of(process), RESTART_TIMEOUT)));
   }
 
   private BoundStep bindSilence(String target) {

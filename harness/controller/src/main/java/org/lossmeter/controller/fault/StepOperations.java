@@ -168,7 +168,8 @@ final class StepOperations implements StepDriver {
     int earlierCount = fault.promotionTargets().size();
     fault.promotionTargets().addAll(bound.targets());
     return new PromotionTerms(context.monitor().listObservations())
-        .findHighestTerm(context.clock().getMillis()) + earlierCount;
+            .findHighestTerm(context.clock().getMillis())
+        + earlierCount;
   }
 
   @Override

@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
+import org.lossmeter.common.Terms;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
@@ -16,6 +16,9 @@ import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 
 class FaultStepsTest {
+  /** The term that the manager allocates for its first election. */
+  private static final long ELECTED_TERM = Terms.computeNextElection(Terms.FIRST);
+
   private static final String KILL = "{name: fault, action: signal, signal: kill, target: primary}";
   private static final String STALL =
       "{name: stall, action: link-stall, target: database-2, peers: peers}";
@@ -43,14 +46,27 @@ class FaultStepsTest {
   /** With a higher term, the target would win against that later election with stale rows. */
   @Test
   void promoteStepDoesNotOutrankALaterElection() {
-    assertThat(computeTermBeforeElection(2)).isLessThanOrEqualTo(2);
+    assertThat(computeTermBeforeElection(ELECTED_TERM)).isLessThanOrEqualTo(ELECTED_TERM);
   }
 
   @Test
   void promoteStepAndUnawareManagerUseDifferentTerms() {
-    long term = computeTermBeforeElection(2);
+    assertThat(computeTermBeforeElection(ELECTED_TERM)).isNotEqualTo(ELECTED_TERM);
+  }
 
-    KnownIssue.expectFailure("promote-shares-term", () -> assertThat(term).isNotEqualTo(2));
+  /** The first target dies before a poll shows its term. */
+  @Test
+  void twoPromoteStepsUseDifferentTerms() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=redis",
+            "fault.steps=[{action: promote, target: database-2}, {action: promote, target: database-3}, %s]"
+                .formatted(KILL));
+    trial.electAt(14_000, "database-3", ELECTED_TERM);
+    trial.runRound();
+
+    assertThat(trial.agent.steps.get(1).computePromotionTerm("database-3"))
+        .isGreaterThan(trial.agent.steps.get(0).computePromotionTerm("database-2"));
   }
 
   @Test
@@ -59,13 +75,12 @@ class FaultStepsTest {
         new FakeTrial(
             "database.type=redis",
             "fault.steps=[%s, {action: promote, target: replicas}, %s]".formatted(STALL, KILL));
-    trial.electAt(14_000, "database-3", 2);
+    trial.electAt(14_000, "database-3", ELECTED_TERM);
     trial.runRound();
     BoundStep promote = trial.agent.steps.get(1);
     long term = promote.computePromotionTerm(promote.targets().get(1));
 
-    KnownIssue.expectFailure(
-        "second-promote-target-outranks", () -> assertThat(term).isLessThanOrEqualTo(2));
+    assertThat(term).isLessThan(ELECTED_TERM);
   }
 
   /** Returns the term of a target that the manager cannot reach. */

@@ -1,6 +1,5 @@
 package org.lossmeter.failover.detection;
 
-import org.lossmeter.common.Terms;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.common.Terms;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;

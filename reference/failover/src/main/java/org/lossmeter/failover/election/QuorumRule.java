@@ -1,11 +1,11 @@
 package org.lossmeter.failover.election;
 
-import org.lossmeter.common.Terms;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.common.Terms;
 import org.lossmeter.failover.detection.PrimaryMonitor;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationMode;
