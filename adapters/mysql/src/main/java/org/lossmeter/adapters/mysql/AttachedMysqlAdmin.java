@@ -134,6 +134,11 @@ final class AttachedMysqlAdmin implements ClusterObserver {
 
   /** Runs the checks of {@link #initializeCluster} that depend on no passing state. */
   ConfigurationInspection inspectCluster() throws IOException {
+    for (String node : checks.listNodes()) {
+      flavor
+          .getMinimumVersion()
+          .requireSupported(node, checks.queryVariables(node).getText("version"));
+    }
     String primary = findPrimary();
     pool.closeIdleConnections();
     probeBinaryLogs();

@@ -108,9 +108,9 @@ final class ClusterChecks implements AutoCloseable {
     if (isAttached()) {
       List<String> flags = findDisabledFlags(node);
       for (String flag : flags) {
-        variables = variables.withValue(flag, "OFF");
+        variables = variables.hasVariable(flag) ? variables.withValue(flag, "OFF") : variables;
       }
-      return variables.describeServer(node, flavor, flags);
+      return variables.describeServer(node, flags);
     }
     SettingsOptions options = new SettingsOptions(plan.settings(), flavor);
     if (options.usesReplicaSet()) {
@@ -123,7 +123,7 @@ final class ClusterChecks implements AutoCloseable {
         }
       }
     }
-    return variables.describeServer(node, flavor, ServerVariables.SEMI_SYNC_FLAGS);
+    return variables.describeServer(node, ServerVariables.SEMI_SYNC_FLAGS);
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
+import java.nio.file.Path;
+import org.lossmeter.adapters.MinimumVersion;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +15,19 @@ interface Flavor {
   /** Returns the {@code database.type}. */
   String getType();
 
+  MinimumVersion getMinimumVersion();
+
   String getServerProgram();
 
   String getInstallProgram();
 
-  /** Returns the install program's options, apart from the data directory. */
-  List<String> listInstallOptions(String scriptPath);
+  /**
+   * Returns the commands that create a data directory and run the script at {@code scriptPath}.
+   *
+   * @param options the server options that each command needs, with the data directory
+   */
+  List<List<String>> listInstallCommands(
+      Path installProgram, Path server, List<String> options, String scriptPath);
 
   /** Returns a crash-safe engine, with a log of its own if the server has such an engine. */
   String getControlEngine();

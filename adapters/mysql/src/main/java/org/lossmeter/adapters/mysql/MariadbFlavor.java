@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
+import java.nio.file.Path;
+import org.lossmeter.adapters.MinimumVersion;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +21,11 @@ final class MariadbFlavor implements Flavor {
   }
 
   @Override
+  public MinimumVersion getMinimumVersion() {
+    return new MinimumVersion("MariaDB", "10.6");
+  }
+
+  @Override
   public String getServerProgram() {
     return "mariadbd";
   }
@@ -28,9 +35,18 @@ final class MariadbFlavor implements Flavor {
     return "mariadb-install-db";
   }
 
+  /** Before version 10.8, the install program cannot run a script. */
   @Override
-  public List<String> listInstallOptions(String scriptPath) {
-    return List.of("--skip-test-db", "--skip-name-resolve", "--extra-file=" + scriptPath);
+  public List<List<String>> listInstallCommands(
+      Path installProgram, Path server, List<String> options, String scriptPath) {
+    List<String> install = new ArrayList<>(List.of(installProgram.toString()));
+    install.addAll(options);
+    install.addAll(List.of("--skip-test-db", "--skip-name-resolve"));
+    List<String> bootstrap =
+        new ArrayList<>(List.of("sh", "-c", "exec \"$@\" <\"$0\"", scriptPath, server.toString()));
+    bootstrap.addAll(options);
+    bootstrap.add("--bootstrap");
+    return List.of(install, bootstrap);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import org.apache.commons.lang3.StringUtils;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -106,18 +107,16 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
     ServerPrograms.findProgram(getType(), localConfiguration, flavor.getInstallProgram());
     Path server =
         ServerPrograms.findProgram(getType(), localConfiguration, flavor.getServerProgram());
-    String version;
-    try {
-      version = ServerPrograms.runProgram(List.of(server.toString(), "--no-defaults", "--version"));
-    } catch (IOException e) {
-      throw new UsageException("cannot run " + server + ": " + e.getMessage(), e);
-    }
+    String version = ServerPrograms.queryVersion(server, "--no-defaults", "--version");
     // MariaDB's packages install their server as mysqld too.
     if (version.contains("-MariaDB") != (flavor instanceof MariadbFlavor)) {
       throw new UsageException(
           "database.type is %s, but the server is \"%s\"; set binary_directories.%s in the local configuration"
               .formatted(getType(), version, getType()));
     }
+    flavor
+        .getMinimumVersion()
+        .requireSupported(server.toString(), StringUtils.substringAfter(version, " Ver "));
     ServerFaults.checkMachine(settings);
   }
 

@@ -1,5 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
+import java.util.ArrayList;
+import java.nio.file.Path;
+import org.lossmeter.adapters.MinimumVersion;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,11 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
+  public MinimumVersion getMinimumVersion() {
+    return new MinimumVersion("MySQL", "8.0.22");
+  }
+
+  @Override
   public String getServerProgram() {
     return "mysqld";
   }
@@ -26,8 +34,12 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
-  public List<String> listInstallOptions(String scriptPath) {
-    return List.of("--initialize-insecure", "--init-file=" + scriptPath);
+  public List<List<String>> listInstallCommands(
+      Path installProgram, Path server, List<String> options, String scriptPath) {
+    List<String> command = new ArrayList<>(List.of(installProgram.toString()));
+    command.addAll(options);
+    command.addAll(List.of("--initialize-insecure", "--init-file=" + scriptPath));
+    return List.of(command);
   }
 
   @Override
@@ -134,11 +146,13 @@ final class MysqlFlavor implements Flavor {
   public void changeSource(
       SqlSession session, Endpoint source, AttemptPlan plan, GtidPosition primaryPosition)
       throws SQLException {
-    session.executeStatement(
+    String sql =
         "CHANGE REPLICATION SOURCE TO SOURCE_HOST = ?, SOURCE_PORT = ?, SOURCE_USER = ?,"
             + " SOURCE_PASSWORD = ?, SOURCE_AUTO_POSITION = 1,"
             + " GET_SOURCE_PUBLIC_KEY = 1, SOURCE_SSL = ?"
-            + new SettingsOptions(plan.settings(), this).formatChannelOptions(),
+            + new SettingsOptions(plan.settings(), this).formatChannelOptions();
+    session.executeStatement(
+        isAtLeast(session, 80_023) ? sql : sql.replaceAll("(?i)(REPLICATION )?SOURCE", "MASTER"),
         source.host(),
         source.port(),
         NodeSchema.ADMIN_USER,
@@ -169,6 +183,10 @@ final class MysqlFlavor implements Flavor {
   }
 
   private static boolean hasRenamedLogStatements(SqlSession session) throws SQLException {
-    return session.queryText("SELECT 0 /*!80200 + 1 */").equals("1");
+    return isAtLeast(session, 80_200);
+  }
+
+  private static boolean isAtLeast(SqlSession session, int versionNumber) throws SQLException {
+    return session.queryText("SELECT 0 /*!" + versionNumber + " + 1 */").equals("1");
   }
 }

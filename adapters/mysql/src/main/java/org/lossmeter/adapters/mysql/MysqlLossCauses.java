@@ -18,7 +18,8 @@ final class MysqlLossCauses {
       Map.of(
           "Forced shutdown. Some updates might not be replicated", LossMechanism.FORCED_SHUTDOWN,
           "Timeout waiting for reply of binlog", LossMechanism.FALLBACK,
-          "Recovery from source pos", LossMechanism.BACKLOG_LOST_AT_RESTART);
+          "Recovery from source pos", LossMechanism.BACKLOG_LOST_AT_RESTART,
+ "Recovery from master pos", LossMechanism.BACKLOG_LOST_AT_RESTART);
 
   private static final Map<String, String> SAFE_VALUES =
       Map.of(
@@ -35,11 +36,15 @@ final class MysqlLossCauses {
           ServerVariables.SYNC_RELAY_LOG,
           "1");
 
+  private static final String TOGGLE_REMEDY =
+      "With that timeout, the failover tool must keep the semi-sync source flag off on replicas, or their appliers wait for good.";
+
   private MysqlLossCauses() {}
 
   static List<LossCause> listCauses(
       Flavor flavor, TrialSettings settings, ServerObservation server) {
     Map<String, String> variables = server.settings();
+    ServerVariables normalized = ServerVariables.normalizeNames(variables);
     List<LossCause> causes = new ArrayList<>();
     if (flavor instanceof MariadbFlavor) {
       causes.add(
@@ -69,7 +74,7 @@ final class MysqlLossCauses {
               "database.settings.relay_log_recovery=OFF",
               "replication.ack_point=fsync"));
     }
-    String waitName = flavor.translateName(ServerVariables.WAIT_NO_REPLICA);
+    String waitName = normalized.getServerName(ServerVariables.WAIT_NO_REPLICA);
     if ("OFF".equals(variables.get(waitName))) {
       causes.add(
           LossCause.of(
@@ -98,10 +103,10 @@ final class MysqlLossCauses {
               "Set " + String.join(" and ", unsynced) + " to 1.",
               unsynced.stream().map(name -> "database.settings." + name + "=1").toList()));
     }
-    Map<String, String> safeValues = listSafeValues(flavor, variables);
+    Map<String, String> safeValues = listSafeValues(normalized);
     // The servers report these as safe only because the trial changed them.
     Map.of(
-            flavor.translateName(ServerVariables.LOG_UPDATES),
+            normalized.getServerName(ServerVariables.LOG_UPDATES),
             "ON",
             "default_storage_engine",
             "InnoDB")
@@ -111,7 +116,11 @@ final class MysqlLossCauses {
                 safeValues.put(name, value);
               }
             });
-    causes.add(LossCause.ofUnsafeSettings(safeValues));
+    LossCause fix = LossCause.ofUnsafeSettings(safeValues);
+    causes.add(
+        safeValues.containsKey(normalized.getServerName(ServerVariables.TIMEOUT))
+            ? new LossCause(fix.mechanism(), "", "", TOGGLE_REMEDY, fix.overrides())
+            : fix);
     return causes.stream().map(cause -> applyStatedSpelling(cause, settings)).toList();
   }
 
@@ -173,19 +182,18 @@ final class MysqlLossCauses {
    * Returns the values of lossless semi-sync that differ from {@code reported}, in the server's
    * spelling.
    */
-  private static Map<String, String> listSafeValues(Flavor flavor, Map<String, String> reported) {
+  private static Map<String, String> listSafeValues(ServerVariables reported) {
     Map<String, String> safeValues = new TreeMap<>();
     SAFE_VALUES.forEach(
         (name, value) -> {
-          String serverName =
-              reported.keySet().stream()
-                  .filter(candidate -> ServerVariables.normalizeName(candidate).equals(name))
-                  .findFirst()
-                  .orElse(flavor.translateName(name));
-          if (!value.equals(reported.get(serverName))) {
-            safeValues.put(serverName, value);
+          if (!value.equals(reported.getText(name))) {
+            safeValues.put(reported.getServerName(name), value);
           }
         });
+    if (reported.hasVariable(SemiSyncPlugins.MISSING_LIBRARIES)) {
+      safeValues.put(
+          SemiSyncPlugins.LOAD_OPTION, reported.getText(SemiSyncPlugins.MISSING_LIBRARIES));
+    }
     return safeValues;
   }
 }

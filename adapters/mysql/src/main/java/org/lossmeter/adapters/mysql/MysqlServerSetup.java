@@ -127,20 +127,25 @@ final class MysqlServerSetup implements ServerSetup {
     ServerVariables variables = options.variables();
     // An installation that failed part of the way starts again from nothing.
     directory.deleteRecursively(DATA_DIRECTORY);
-    // A starting server deletes the temporary tables of any other server that shares TMPDIR.
-    List<String> command =
-        new ArrayList<>(List.of("env", "TMPDIR=" + resolveTemporaryDirectory(directory)));
-    command.add(ServerPrograms.findProgram(node, flavor.getInstallProgram()).toString());
-    command.add("--no-defaults");
-    command.add("--datadir=" + directory.resolveServerPath(DATA_DIRECTORY));
-    command.addAll(flavor.listInstallOptions(directory.resolveServerPath(INSTALL_SCRIPT)));
-    INSTALL_OPTIONS.forEach(name -> command.add("--" + name + "=" + variables.getText(name)));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("--no-defaults", "--datadir=" + directory.resolveServerPath(DATA_DIRECTORY)));
+    INSTALL_OPTIONS.forEach(name -> arguments.add("--" + name + "=" + variables.getText(name)));
     directory.writeFile(
         INSTALL_SCRIPT,
         NodeSchema.formatInstallScript(node.plan(), flavor)
             + UserVariables.formatScript(options.userValues())
             + NamedTimeZone.formatScript(variables));
-    directory.runProgram(command);
+    // A starting server deletes the temporary tables of any other server that shares TMPDIR.
+    List<String> prefix = List.of("env", "TMPDIR=" + resolveTemporaryDirectory(directory));
+    for (List<String> command :
+        flavor.listInstallCommands(
+            ServerPrograms.findProgram(node, flavor.getInstallProgram()),
+            ServerPrograms.findProgram(node, flavor.getServerProgram()),
+            arguments,
+            directory.resolveServerPath(INSTALL_SCRIPT))) {
+      directory.runProgram(Stream.concat(prefix.stream(), command.stream()).toList());
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import java.util.Optional;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -47,6 +48,13 @@ final class OptionPolicy extends ConfigurationFormat {
   @Override
   public String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replace('-', '_');
+  }
+
+  @Override
+  public Optional<String> findProblem(String name, String value) {
+    return SemiSyncPlugins.isLoadSetting(name, value)
+        ? Optional.empty()
+        : super.findProblem(name, value);
   }
 
   @Override

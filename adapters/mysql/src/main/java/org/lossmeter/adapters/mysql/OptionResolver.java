@@ -28,7 +28,6 @@ final class OptionResolver {
   static final String OWN_ORIGIN = "lossmeter";
   static final SettingChange ADDED_BINARY_LOG =
       SettingChange.createRequired("log_bin", "OFF", "ON");
-  private static final String SEMI_SYNC_PREFIX = "rpl_semi_sync_";
 
   private final TrialSettings settings;
   private final ServerProgram server;
@@ -110,13 +109,17 @@ final class OptionResolver {
 
   private void addDefaults(List<ServerOption> serverSettings) {
     ServerVariables vendorDefaults = server.resolveVariables(List.of());
-    if (!vendorDefaults.hasVariable(ServerVariables.SOURCE_ENABLED)) {
-      options.add(
-          new ServerOption("plugin_load", "semisync_source.so;semisync_replica.so", OWN_ORIGIN));
+    String libraries = SemiSyncPlugins.of(vendorDefaults).formatMissingLibraries(vendorDefaults);
+    if (!libraries.isEmpty()) {
+      options.add(new ServerOption("plugin_load", libraries, OWN_ORIGIN));
     }
-    options.addAll(new SettingsOptions(settings, flavor).listReplicationOptions());
+    for (ServerOption option : new SettingsOptions(settings, flavor).listReplicationOptions()) {
+      options.add(
+          new ServerOption(
+              vendorDefaults.getServerName(option.name()), option.value(), option.origin()));
+    }
     Map<String, String> defaults = new TreeMap<>(flavor.getDefaultOptions());
-    defaults.put(flavor.translateName("skip_replica_start"), "ON");
+    defaults.put(vendorDefaults.getServerName("skip_replica_start"), "ON");
     serverSettings.forEach(option -> defaults.remove(option.name()));
     defaults.forEach((name, value) -> setOwnOption(name, value, vendorDefaults));
   }
@@ -183,28 +186,26 @@ final class OptionResolver {
   }
 
   private void addServerSetting(ServerOption setting) {
+    if (SemiSyncPlugins.isLoadSetting(setting.name(), String.valueOf(setting.value()))) {
+      addUserOption(setting);
+      return;
+    }
     if (isolation.isReserved(setting)) {
       throw new UsageException(setting + " is refused: it abbreviates a reserved option");
     }
     String name = setting.getVariableName();
-    if (!setting.name().startsWith(SEMI_SYNC_PREFIX)) {
+    if (!setting.name().startsWith(SemiSyncPlugins.PREFIX)) {
       addUserOption(translateLooseSetting(setting));
       return;
     }
     // Unlike a file, a trial's semi-sync setting must take effect, whichever plug-in generation the
     // server has.
-    if (!server.resolveVariables(options).hasVariable(name)) {
-      String library =
-          name.startsWith(SEMI_SYNC_PREFIX + "source")
-              ? "semisync_source.so"
-              : "semisync_replica.so";
-      addUserOption(new ServerOption("plugin_load_add", library, setting.origin()));
+    ServerVariables variables = server.resolveVariables(options);
+    if (!variables.hasVariable(name)) {
+      String library = SemiSyncPlugins.of(variables).findLibrary(name);
+      addUserOption(new ServerOption(SemiSyncPlugins.LOAD_OPTION, library, setting.origin()));
     }
-    addUserOption(
-        new ServerOption(
-            server.resolveVariables(options).getServerName(name),
-            setting.value(),
-            setting.origin()));
+    addUserOption(new ServerOption(variables.getServerName(name), setting.value(), setting.origin()));
   }
 
   private void addRequiredOptions(ServerVariables configured, boolean semiSyncFiles) {
@@ -222,7 +223,7 @@ final class OptionResolver {
     Map<String, String> required = new TreeMap<>(flavor.getRequiredOptions());
     if (!semiSyncFiles) {
       // Without it, a promoted node cannot send a replica what it lacks, which can lose writes.
-      required.put(flavor.translateName(ServerVariables.LOG_UPDATES), "ON");
+      required.put(configured.getServerName(ServerVariables.LOG_UPDATES), "ON");
     }
     // Clients find the primary by this variable. See ServerOptions.restartsWritable.
     required.put("read_only", "ON");

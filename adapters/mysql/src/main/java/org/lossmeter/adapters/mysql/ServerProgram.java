@@ -1,5 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
+import org.apache.commons.io.function.Uncheck;
+import org.agrona.IoUtil;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +18,7 @@ import java.util.stream.Collectors;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 
-/** Asks the server program how it interprets options. No call starts a server or writes a file. */
+/** Asks the server program how it interprets options. No call starts a server or leaves a file. */
 record ServerProgram(Path path, Flavor flavor) {
   private static final Pattern OPTION_NAME = Pattern.compile("(?m)^  (?:-., )?--([\\w-]+)");
   private static final Pattern VARIABLE_ROW = Pattern.compile("(?m)^([a-z][\\w-]*) +(.*)$");
@@ -121,7 +124,13 @@ record ServerProgram(Path path, Flavor flavor) {
   }
 
   private String runProgram(List<ServerOption> options, String action) {
-    return runProgram(options, List.of("--datadir=/nonexistent", "--verbose", action));
+    // The server tests the data directory's case sensitivity, and takes a failure for a lack of it.
+    Path dataDirectory = Uncheck.get(() -> Files.createTempDirectory("lossmeter-mysql"));
+    try {
+      return runProgram(options, List.of("--datadir=" + dataDirectory, "--verbose", action));
+    } finally {
+      IoUtil.delete(dataDirectory.toFile(), true);
+    }
   }
 
   private String runProgram(List<ServerOption> options, List<String> arguments) {

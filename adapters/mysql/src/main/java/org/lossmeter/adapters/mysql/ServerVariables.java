@@ -98,7 +98,8 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
         (serverName, value) -> {
           String name = normalizeName(serverName);
           normalized.put(name, value);
-          serverNames.put(name, serverName);
+          // MySQL also lists the deprecated spelling of a renamed variable.
+          serverNames.merge(name, serverName, (first, second) -> first.equals(name) ? first : second);
         });
     return new ServerVariables(normalized, serverNames);
   }
@@ -126,8 +127,10 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
     return values.getOrDefault(name, "");
   }
 
+  /** Also spells a variable of a plug-in that is not loaded. */
   String getServerName(String name) {
-    return serverNames.getOrDefault(name, name);
+    return serverNames.getOrDefault(
+        name, name.startsWith(SemiSyncPlugins.PREFIX) ? SemiSyncPlugins.of(this).spellName(name) : name);
   }
 
   ServerVariables withValue(String name, String value) {
@@ -143,11 +146,15 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
   }
 
   /** {@code flags} names the semi-sync flags to add. */
-  ServerObservation describeServer(String node, Flavor flavor, List<String> flags) {
+  ServerObservation describeServer(String node, List<String> flags) {
     SortedMap<String, String> settings = new TreeMap<>();
     Stream.concat(REPORTED_NAMES.stream(), flags.stream())
         .filter(this::hasVariable)
-        .forEach(name -> settings.put(flavor.translateName(name), getText(name)));
+        .forEach(name -> settings.put(getServerName(name), getText(name)));
+    String missingLibraries = SemiSyncPlugins.of(this).formatMissingLibraries(this);
+    if (!missingLibraries.isEmpty()) {
+      settings.put(SemiSyncPlugins.MISSING_LIBRARIES, missingLibraries);
+    }
     return new ServerObservation(node, getText("version"), settings);
   }
 }

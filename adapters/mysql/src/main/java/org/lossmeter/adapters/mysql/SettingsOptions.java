@@ -35,7 +35,7 @@ record SettingsOptions(TrialSettings settings, Flavor flavor) {
         .map(
             entry ->
                 new ServerOption(
-                    flavor.translateName(entry.getKey()),
+                    entry.getKey(),
                     entry.getValue().toString(),
                     "replication.*"))
         .toList();

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -150,11 +151,14 @@ class ServerDifferentialTest {
             "--datadir=" + directory.resolve("data"),
             "--tmpdir=" + directory,
             "--user=" + System.getProperty("user.name"));
-    List<String> install =
-        new ArrayList<>(List.of(findProgram(flavor, flavor.getInstallProgram()), "--no-defaults"));
-    install.addAll(common);
-    install.addAll(flavor.listInstallOptions(script.toString()));
-    ServerPrograms.runProgram(install);
+    for (List<String> install :
+        flavor.listInstallCommands(
+            Path.of(findProgram(flavor, flavor.getInstallProgram())),
+            Path.of(findProgram(flavor, flavor.getServerProgram())),
+            Stream.concat(Stream.of("--no-defaults"), common.stream()).toList(),
+            script.toString())) {
+      ServerPrograms.runProgram(install);
+    }
     Files.writeString(
         script,
         "SET sql_log_bin = 0;\nCREATE USER direct@'127.0.0.1';\nGRANT ALL ON *.* TO direct@'127.0.0.1';\n");

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import org.lossmeter.adapters.MinimumVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,12 +38,12 @@ import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.Topology;
 
 /**
- * The adapter for {@code database.type: postgresql}: streaming replication, version 15 or later.
+ * The adapter for {@code database.type: postgresql}: streaming replication, version 14 or later.
  */
 public final class PostgresqlAdapter implements DatabaseAdapter {
   static final String SERVER_PROGRAM = "postgres";
 
-  private static final int MIN_VERSION_NUMBER = 150_000;
+  static final MinimumVersion MINIMUM_VERSION = new MinimumVersion("PostgreSQL", "14");
   private static final double IDLE_CORES = 0.1;
   private static final double CORE_SECONDS_PER_WRITE = 60e-6;
   private static final long BASE_MEMORY_BYTES = 256L << 20;
@@ -141,12 +142,7 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
     ServerProgram server = ServerProgram.findProgram(localConfiguration);
-    int versionNumber = server.queryVersionNumber();
-    if (versionNumber < MIN_VERSION_NUMBER) {
-      throw new UsageException(
-          "%s has server_version_num %d; expected at least %d"
-              .formatted(server.path(), versionNumber, MIN_VERSION_NUMBER));
-    }
+    MINIMUM_VERSION.requireSupported(server.path().toString(), server.queryVersion());
     server.checkParameters(UserConfiguration.listOverrides(settings));
     ServerFaults.checkMachine(settings);
   }
@@ -202,6 +198,14 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   @Override
   public Optional<String> findSettingProblem(String name, String value) {
     return PostgresqlFormat.INSTANCE.findProblem(name, value);
+  }
+
+  @Override
+  public String formatSettingLine(String name, String value) {
+    if (name.startsWith(PatroniSettings.SYNCHRONOUS_MODE)) {
+      return name + ": " + value;
+    }
+    return value.matches("\\w+") ? name + "=" + value : ServerParameters.formatLine(name, value).strip();
   }
 
   @Override

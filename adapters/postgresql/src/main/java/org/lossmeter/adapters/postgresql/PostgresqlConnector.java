@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import org.lossmeter.common.UsageException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -87,7 +88,7 @@ record PostgresqlConnector(
     source.setDatabaseName(login.user());
     source.setApplicationName(applicationName);
     // Sends the application name in the startup message instead of a later statement.
-    source.setAssumeMinServerVersion("15");
+    source.setAssumeMinServerVersion(PostgresqlAdapter.MINIMUM_VERSION.version());
     source.setPreferQueryMode(queryMode);
     if (tls == null) {
       source.setSslMode(attached && settings.load().tap() == null ? "prefer" : "disable");
@@ -103,9 +104,11 @@ record PostgresqlConnector(
     source.setSocketTimeout(timeoutSeconds);
     Connection connection = source.getConnection(login.user(), login.password());
     try {
+      PostgresqlAdapter.MINIMUM_VERSION.requireSupported(
+          node, connection.getMetaData().getDatabaseProductVersion());
       setSessionOptions(connection);
       return connection;
-    } catch (SQLException e) {
+    } catch (SQLException | UsageException e) {
       CloseHelper.quietClose(connection);
       throw e;
     }

@@ -40,6 +40,7 @@ final class PostgresqlSetup implements ServerSetup {
   static final String STANDBY_FILE = DATA_DIRECTORY + "/standby.signal";
   static final String PARAMETER_FILE = DATA_DIRECTORY + "/postgresql.auto.conf";
   private static final String LOCK_FILE = DATA_DIRECTORY + "/postmaster.pid";
+  private static final String SERVICE_FILE = "pg_service.conf";
   private static final String FIRST_NODE = Role.DATABASE.formatName(1);
   private static final Duration FIRST_NODE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -51,9 +52,6 @@ final class PostgresqlSetup implements ServerSetup {
   private static final String SETUP_SCRIPT =
       """
       CREATE ROLE lossmeter LOGIN REPLICATION PASSWORD '%s' IN ROLE pg_monitor
-      GRANT ALTER SYSTEM ON PARAMETER lossmeter.term_record, lossmeter.promoted_from, \
-      default_transaction_read_only, \
-      primary_conninfo, synchronous_standby_names, recovery_min_apply_delay TO lossmeter
       GRANT EXECUTE ON FUNCTION pg_promote, pg_reload_conf, pg_wal_replay_pause, \
       pg_wal_replay_resume TO lossmeter
       ALTER DATABASE postgres OWNER TO lossmeter
@@ -68,7 +66,6 @@ final class PostgresqlSetup implements ServerSetup {
   private static final String FILE_ACCESS_SCRIPT =
       """
       GRANT EXECUTE ON FUNCTION pg_read_file(text, bigint, bigint, boolean) TO lossmeter
-      GRANT pg_checkpoint TO lossmeter
       GRANT EXECUTE ON FUNCTION pg_ls_dir(text, boolean, boolean), pg_stat_file(text, boolean), \
       pg_read_binary_file(text), pg_read_binary_file(text, bigint, bigint, boolean) TO lossmeter
       """;
@@ -119,6 +116,8 @@ final class PostgresqlSetup implements ServerSetup {
     return SharedMemory.wrapServerCommand(
         LOCK_FILE,
         List.of(
+            "env",
+            "PGSERVICEFILE=" + directory.resolveServerPath(SERVICE_FILE),
             serverProgram.toString(),
             "-D",
             directory.resolveServerPath(""),
@@ -173,8 +172,7 @@ final class PostgresqlSetup implements ServerSetup {
     if (PatroniTool.isSelected(settings)) {
       PatroniSetup.writeConfiguration(node, configuration, directory, serverProgram);
     }
-    // The directory is the server's HOME.
-    directory.writeFile(".pg_service.conf", configuration.formatServiceFile());
+    directory.writeFile(SERVICE_FILE, configuration.formatServiceFile());
     directory.writeFile(
         CONFIGURATION_FILE, ServerParameters.formatConfiguration(node, configuration));
   }
@@ -259,9 +257,8 @@ final class PostgresqlSetup implements ServerSetup {
         serverProgram,
         "postgres",
         SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(plan))
-            + PostgresqlFormat.INSTANCE.listChangedNames(plan.settings()).stream()
-                .map(name -> "GRANT ALTER SYSTEM ON PARAMETER " + name + " TO lossmeter\n")
-                .collect(Collectors.joining())
+            + DelegatedCommands.formatSetupScript(
+                plan.settings(), new ServerProgram(serverProgram).queryVersionNumber())
             + (hasRounds || PatroniTool.isSelected(plan.settings()) ? FILE_ACCESS_SCRIPT : "")
             + (hasRounds
                 ? "CREATE INDEX ON %s (%s)\n"

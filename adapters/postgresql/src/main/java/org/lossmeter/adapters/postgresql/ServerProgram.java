@@ -20,6 +20,10 @@ record ServerProgram(Path path) {
     return path.toRealPath().resolveSibling(name).toString();
   }
 
+  String queryVersion() {
+    return queryValue("server_version", List.of(), path.toString());
+  }
+
   int queryVersionNumber() {
     return Integer.parseInt(queryValue("server_version_num", List.of(), path.toString()));
   }

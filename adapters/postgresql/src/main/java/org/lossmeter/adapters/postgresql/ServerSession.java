@@ -32,8 +32,7 @@ record ServerSession(SqlSession session, Duration timeout) {
 
   /** Durably sets a parameter, and requests a reload. */
   void requestParameter(String name, String value) throws SQLException {
-    String escapedValue = session.connection().unwrap(PGConnection.class).escapeLiteral(value);
-    session.executeStatement("ALTER SYSTEM SET " + name + " = '" + escapedValue + "'");
+    DelegatedCommands.alterSystem(session, name, value);
     reloadConfiguration();
   }
 
@@ -93,7 +92,7 @@ record ServerSession(SqlSession session, Duration timeout) {
       if (delayed && altered) {
         requestParameter(APPLY_DELAY, delay.getText("setting"));
       } else if (delayed || altered) {
-        session.executeStatement("ALTER SYSTEM RESET " + APPLY_DELAY);
+        DelegatedCommands.alterSystem(session, APPLY_DELAY, null);
         reloadConfiguration();
       }
     }

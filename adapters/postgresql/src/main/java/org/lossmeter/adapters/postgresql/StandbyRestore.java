@@ -149,7 +149,7 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
                   .queryRow("SELECT timeline_id FROM pg_control_checkpoint()")
                   .getLong("timeline_id")
               != timeline) {
-            session.executeStatement("CHECKPOINT");
+            DelegatedCommands.runCheckpoint(session);
           }
         });
     prepareOverwrite();

@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.redis;
 
+import org.apache.commons.lang3.StringUtils;
+import org.lossmeter.adapters.MinimumVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +38,9 @@ import org.lossmeter.settings.TrialSettings;
 
 /** The adapter for {@code database.type: redis}. */
 public class RedisAdapter implements DatabaseAdapter {
+  /** Every release of Valkey has a higher number. */
+  static final MinimumVersion MINIMUM_VERSION = new MinimumVersion("Redis", "6.2");
+
   private static final double IDLE_CORES = 0.05;
   private static final double CORE_SECONDS_PER_WRITE = 10e-6;
   private static final long BASE_BYTES = 128L << 20;
@@ -95,7 +100,10 @@ public class RedisAdapter implements DatabaseAdapter {
 
   @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
-    findServer(localConfiguration);
+    Path server = findServer(localConfiguration);
+    MINIMUM_VERSION.requireSupported(
+        server.toString(),
+        StringUtils.substringAfter(ServerPrograms.queryVersion(server, "--version"), " v="));
     Uncheck.run(() -> AppendOnlyFile.requireForTailDamage(settings, localConfiguration));
     ServerFaults.checkMachine(settings);
   }
@@ -142,6 +150,11 @@ public class RedisAdapter implements DatabaseAdapter {
   @Override
   public Optional<String> findSettingProblem(String name, String value) {
     return RedisFormat.INSTANCE.findProblem(name, value);
+  }
+
+  @Override
+  public String formatSettingLine(String name, String value) {
+    return name + " " + value;
   }
 
   @Override

@@ -113,6 +113,10 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
     try (Dialer unused = context.dialer();
         RedisObserver observer = new RedisObserver(context)) {
       observer.initializeCluster();
+      for (String node : observer.nodes) {
+        RedisAdapter.MINIMUM_VERSION.requireSupported(
+            node, observer.connector.queryInfo(node).getVersion());
+      }
       String unsyncedOrigin = null;
       for (String node : observer.nodes) {
         RedisConfiguration configuration = observer.queryConfiguration(node);

@@ -38,7 +38,7 @@ public abstract class ConfigurationFormat {
   }
 
   /** See {@link org.lossmeter.settings.topology.DatabaseType#findSettingProblem}. */
-  public final Optional<String> findProblem(String name, String value) {
+  public Optional<String> findProblem(String name, String value) {
     if (!name.matches("[A-Za-z][\\w-]*") || isOverridden(normalizeName(name), value)) {
       return Optional.of(
           "is refused: it may set an address, a path, an identity, a role, a secret or code to run");

@@ -96,6 +96,15 @@ public final class ServerPrograms {
         command.toString());
   }
 
+  /** Like {@link #runProgram}, for a command that prints a version. Throws a {@link UsageException}. */
+  public static String queryVersion(Path program, String... arguments) {
+    try {
+      return runProgram(Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList());
+    } catch (IOException e) {
+      throw new UsageException("cannot run " + program + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Starts {@code command} with merged output. */
   static Process startProgram(List<String> command) throws IOException {
     return createBuilder(command).redirectErrorStream(true).start();

@@ -350,6 +350,12 @@ public final class ServerCluster implements AfterEachCallback {
     launcher.cutPower(Objects.requireNonNull(configurations.get(node), node), OptionalLong.empty());
   }
 
+  /** Kills {@code node} and applies a {@code wipe} step to it. */
+  public void wipeNode(String node) throws IOException {
+    killNode(node);
+    launcher.replaceData(Objects.requireNonNull(configurations.get(node), node), null);
+  }
+
   /** Sends one write on a new connection, and returns the listener of its reply. */
   public RecordingListener sendWrite(String node, String value) {
     return sendWrite(node, value.getBytes(UTF_8), value.getBytes(UTF_8));

@@ -85,6 +85,8 @@ final class DiskContents {
       if (endOffset < length) {
         content.setLength(length);
       }
+      // A later power cut must not undo the damage.
+      content.getFD().sync();
     }
   }
 
@@ -124,6 +126,7 @@ final class DiskContents {
       int value = content.read();
       content.seek(position);
       content.write(~value);
+      content.getFD().sync();
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.lossmeter.report.view;
 
+import org.lossmeter.settings.topology.DatabaseType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -13,8 +14,9 @@ import org.lossmeter.result.Diagnosis;
  * The settings that together remove every cause of a trial's or a profile's loss.
  *
  * @param overrides {@code KEY=VALUE} trial settings; none if the remedies are only practices
+ * @param type decides the syntax of a server setting
  */
-record Fix(List<String> overrides) {
+record Fix(List<String> overrides, DatabaseType type) {
   static boolean isServerSetting(String override) {
     return override.startsWith(LossCause.SERVER_SETTING_PREFIX);
   }
@@ -33,7 +35,8 @@ record Fix(List<String> overrides) {
             .flatMap(cause -> cause.overrides().stream())
             .distinct()
             .filter(override -> !RecordedSettings.isInForce(override, settings))
-            .toList());
+            .toList(),
+        DatabaseType.resolveType(trialSettings.at("/database/type").asText()));
   }
 
   /** Names the servers' settings and lossmeter's; empty without any. */
@@ -42,7 +45,8 @@ record Fix(List<String> overrides) {
     StringJoiner others = new StringJoiner(", ", "In lossmeter, set ", ".").setEmptyValue("");
     for (String override : overrides) {
       if (isServerSetting(override)) {
-        servers.add(override.substring(LossCause.SERVER_SETTING_PREFIX.length()));
+        String[] parts = override.substring(LossCause.SERVER_SETTING_PREFIX.length()).split("=", 2);
+        servers.add(type.formatSettingLine(parts[0], parts[parts.length - 1]));
       } else {
         others.add(override);
       }

@@ -102,6 +102,11 @@ public interface DatabaseType {
     return name;
   }
 
+  /** Returns an entry of {@code database.settings} in the syntax of the user's own file. */
+  default String formatSettingLine(String name, String value) {
+    return name + "=" + value;
+  }
+
   /**
    * Returns why an entry of {@code database.settings} is refused, as text that follows its name.
    */
