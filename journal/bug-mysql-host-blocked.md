@@ -1,4 +1,4 @@
-# Reconnects to a paused MySQL server got the load's host blocked (open behind a proxy)
+# Reconnects to a paused MySQL server got the load's host blocked
 
 **Found by** an independent tester (a model), as a lead.
 
@@ -23,7 +23,7 @@ have `SO_LINGER` 0 until their handshake ends. The server cannot get the address
 
 **Cost.** Without link faults, administrative connections to an existing cluster bypass the relay.
 
-**What remains** (`long-pause-blocks-host`), by reading and not measured. A TCP proxy that turns a reset into an orderly close makes every
+**What set-up now [refuses](probe-data-on-existing-clusters.md)**, by reading and not measured. A TCP proxy that turns a reset into an orderly close makes every
 probe count again. Only a new connection distinguishes a paused server from one that has returned, so their number has no bound. With link
 faults, lossmeter's relay is such a proxy for the handshakes within the limit, which add up if further attempts start during the pause.
 

@@ -28,6 +28,6 @@ table proves nothing, because the restriction may be newer.
 
 **Failed attempt.** 0d5c6401 refused a MySQL replica whose `replication_applier_configuration` is unreadable. That ended the damage, but refused
 every account made for 0.2.0, including the ordinary clusters on which other bugs were found, so it was undone. The manual now lists that grant, with
-which set-up refuses a restricted applier before any write. Without it, the known issue `unchecked-applier-privileges` remains.
+which set-up refuses a restricted applier before any write. Without that grant, set-up refuses the cluster.
 
 **Tests.** `AttachedSetupTest`. `AttachedMysqlTest` now repeats its duplicate row in a second statement, as a client would.

@@ -13,6 +13,10 @@ existing rule applies. The Redis case is now inconclusive. Nodes that report no 
 
 **Tests.** `SetupTest.serverChangeThatEndsWithThePrimaryIsRecorded` and `settingChangeBeforeTheFaultSurvivesATakeover` failed without the fix.
 
-**Open** as `transient-setting-change`: a change that begins and ends between two answered queries. No interval removes that, because a
+**Narrowed** by the servers' own change times. MySQL's `variables_info.set_time` dates each variable's last `SET GLOBAL`, and MariaDB's origin shows the first.
+They are compared for four durability variables, while a node keeps its process and role, because failover tools set variables at a promotion.
+PostgreSQL has only the time of the last reload, and Redis only a count of `CONFIG SET`. Failover tools advance both in ordinary runs, so neither is used.
+
+**A stated limit**, `transient-setting-change`: a change that begins and ends between two answered queries. No interval removes that, because a
 change can directly precede the kill, and by default neither `SET GLOBAL` nor `CONFIG SET` leaves a trace outside the dead process.
 `SetupTest.settingChangeBetweenTwoQueriesIsRecorded` is expected to fail.

@@ -290,6 +290,7 @@ class Fixture(contextlib.ExitStack):
             statements = """SET autocommit = 1, sql_log_bin = 0; CREATE DATABASE lossmeter;
                 CREATE USER probe@'127.0.0.1' IDENTIFIED BY 'password';
                 GRANT CREATE, INSERT, SELECT ON lossmeter.* TO probe@'127.0.0.1';
+                GRANT SELECT ON performance_schema.replication_applier_configuration TO probe@'127.0.0.1';
                 GRANT REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO probe@'127.0.0.1';"""
             if server_id > 1:
                 statements += f"""CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1',

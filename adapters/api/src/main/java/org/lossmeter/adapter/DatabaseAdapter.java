@@ -120,6 +120,14 @@ public interface DatabaseAdapter extends DatabaseType {
     return Map.of();
   }
 
+  /**
+   * Returns the literal texts by which a failover tool logs why it does not promote a node, each
+   * with a clause that explains it. A report quotes them if no failover happened.
+   */
+  default Map<String, String> getPromotionObstacleLogTexts() {
+    return Map.of();
+  }
+
   /** Returns the actions that {@link #createNodeOperator} can apply. */
   default Set<Action> listServerCommands() {
     return Set.of();

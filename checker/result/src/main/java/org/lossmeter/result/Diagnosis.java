@@ -28,6 +28,7 @@ import org.lossmeter.recording.cause.LossCause;
  * @param localPrograms whether a rerun needs the programs or adapter jars of a local configuration
  * @param localConfigurationFile the argument of {@code --local-config}, as the user gave it
  * @param observedSetup null if the replication was not observed
+ * @param promotionObstacles the failover tool's own reasons, if it promoted no node
  */
 public record Diagnosis(
     List<@Nullable Long> writeDowntimeMillis,
@@ -41,14 +42,15 @@ public record Diagnosis(
     List<Explanation> explanations,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localPrograms,
     @Nullable String localConfigurationFile,
-    @Nullable ObservedSetup observedSetup) {
+    @Nullable ObservedSetup observedSetup,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> promotionObstacles) {
   /** The label of an attempt that holds {@code localConfigurationFile}. */
   public static final String LOCAL_CONFIGURATION_LABEL = "local_config";
 
   public static final Diagnosis NONE =
       new Diagnosis(
-          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null,
-          null);
+          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null, null, List.of());
 
   /**
    * Returns the timings and explanations of the rounds with {@code numbers}, which count from 1.
@@ -74,7 +76,7 @@ public record Diagnosis(
             .toList(),
         localPrograms,
         localConfigurationFile,
-        observedSetup);
+        observedSetup, promotionObstacles);
   }
 
   /**

@@ -64,6 +64,9 @@ public interface AgentApi {
   /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */
   CompletableFuture<Void> abortAttempt(long generation, String attemptId, Invalidity invalidity);
 
+  /** Deletes the attempt's tables or keys from an attached cluster, on {@code primary}. */
+  CompletableFuture<Void> deleteProbeData(long generation, String attemptId, String primary);
+
   /** Kills the processes and refuses later commits. The plan, logs and recording stay. */
   CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData);
 

@@ -73,6 +73,9 @@ public final class EventKinds {
   /** The node's log has a message that its adapter knows. Details: mechanism, text. */
   public static final String SERVER_LOG = "server_log";
 
+  /** The detail of a {@link #SERVER_LOG} event that says why the node is not promoted. */
+  public static final String PROMOTION_OBSTACLE = "promotion_obstacle";
+
   /**
    * A way in which the node can lose writes under its reported settings. Details: mechanism,
    * observed, inferred, remedy, overrides.

@@ -1,5 +1,10 @@
 package org.lossmeter.adapters.mysql;
 
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.adapters.sql.SqlSession;
+import java.sql.SQLException;
+import java.sql.Connection;
+import org.lossmeter.adapter.ProbeDataCleaner;
 import static org.lossmeter.adapters.mysql.ClusterChecks.STATUS_TIMEOUT;
 
 import java.io.IOException;
@@ -23,7 +28,7 @@ import org.lossmeter.settings.AttemptPlan;
 /**
  * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.
  */
-final class AttachedMysqlAdmin implements ClusterObserver {
+final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
   private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(30);
 
   private final AdapterContext context;
@@ -119,6 +124,38 @@ final class AttachedMysqlAdmin implements ClusterObserver {
     checks.prepareFinalRead(node, timeout);
   }
 
+  /** A restricted applier without the DROP privilege would stop all replication of its node. */
+  @Override
+  public void deleteProbeData(String primary) throws IOException {
+    if (flavor instanceof MysqlFlavor) {
+      for (String node : checks.listNodes()) {
+        if (hasRestrictedApplier(node)) {
+          throw new IOException(node + " has a PRIVILEGE_CHECKS_USER, which needs DROP first");
+        }
+      }
+    }
+    pool.runUpdate(
+        primary, CREATE_TIMEOUT, session -> session.executeStatement(formatDeleteCommand()));
+  }
+
+  /** Returns false for an unreachable node, which is usually the former primary. */
+  private boolean hasRestrictedApplier(String node) throws PermanentSetupException {
+    String sql =
+        "SELECT 1 FROM performance_schema.replication_applier_configuration WHERE privilege_checks_user IS NOT NULL";
+    try {
+      return pool.runQuery(node, STATUS_TIMEOUT, session -> !session.queryRows(sql).isEmpty());
+    } catch (PermanentSetupException denied) {
+      throw denied;
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+
+  @Override
+  public String formatDeleteCommand() {
+    return ProbeTable.formatDropStatement(plan.attemptId(), NodeSchema.DATABASE + ".");
+  }
+
   @Override
   public void close() {
     checks.close();
@@ -160,6 +197,7 @@ final class AttachedMysqlAdmin implements ClusterObserver {
     for (String node : checks.listNodes()) {
       List<SqlRow> channels = node.equals(primary) ? List.of() : checks.queryClusterChannels(node);
       ServerVariables variables = checks.queryVariables(node);
+      checkHostBlocking(node, variables);
       filters.addAll(
           pool.runQuery(
               node,
@@ -169,6 +207,26 @@ final class AttachedMysqlAdmin implements ClusterObserver {
                       .checkNode(channels)));
     }
     return filters;
+  }
+
+  private void checkHostBlocking(String node, ServerVariables variables) throws IOException {
+    if (!new HostBlocking(
+            node, variables, pool.runQuery(node, STATUS_TIMEOUT, HostBlocking::queryPeer))
+        .isPossible()) {
+      return;
+    }
+    pool.closeIdleConnections();
+    MysqlConnector connector = MysqlConnector.forReads(context);
+    AbortiveSocket socket = new AbortiveSocket(STATUS_TIMEOUT);
+    try (Connection connection =
+        socket.openConnection(() -> connector.openUnlimitedConnection(node, STATUS_TIMEOUT))) {
+      new HostBlocking(node, variables, HostBlocking.queryPeer(new SqlSession(connection)))
+          .refuseProxy(
+              socket.getLocalPort(),
+              plan.settings().fault().steps().stream().anyMatch(FaultStep::affectsLinks));
+    } catch (SQLException e) {
+      throw new IOException(node + ": " + e.getMessage(), e);
+    }
   }
 
   private String findPrimary() throws IOException {

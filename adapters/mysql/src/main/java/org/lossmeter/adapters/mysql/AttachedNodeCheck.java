@@ -201,7 +201,6 @@ record AttachedNodeCheck(
         .toList();
   }
 
-  /** The documented privileges do not show the applier's account, so an unknown one passes. */
   private void checkApplierAccount(String channel) throws SQLException, PermanentSetupException {
     String account;
     try {
@@ -211,7 +210,11 @@ record AttachedNodeCheck(
               channel);
     } catch (SQLException e) {
       if (e.getErrorCode() == MysqlErrors.TABLE_ACCESS_DENIED) {
-        return;
+        throw new PermanentSetupException(
+            node
+                + ": lossmeter's account needs SELECT ON performance_schema.replication_applier_configuration,"
+                + " because the probe table would stop an applier that has a PRIVILEGE_CHECKS_USER",
+            e);
       }
       throw e;
     }

@@ -35,6 +35,7 @@ final class ClusterChecks implements AutoCloseable {
   private final Flavor flavor;
   private final SqlSessionPool pool;
   private final FallbackMonitor fallbackMonitor;
+  private final RuntimeChanges runtimeChanges;
   private final AtomicReference<@Nullable List<String>> disabledFlags = new AtomicReference<>();
 
   ClusterChecks(AdapterContext context, Flavor flavor, SqlConnector connector) {
@@ -46,6 +47,7 @@ final class ClusterChecks implements AutoCloseable {
     this.flavor = flavor;
     plan = context.plan();
     this.pool = pool;
+    runtimeChanges = new RuntimeChanges(plan.settings(), flavor);
     fallbackMonitor = new FallbackMonitor(context, connector);
   }
 
@@ -104,6 +106,12 @@ final class ClusterChecks implements AutoCloseable {
   }
 
   ServerObservation describeServer(String node) throws IOException {
+    ServerObservation server = describeSettings(node);
+    return pool.runQuery(
+        node, STATUS_TIMEOUT, session -> runtimeChanges.addChanges(server, session));
+  }
+
+  private ServerObservation describeSettings(String node) throws IOException {
     ServerVariables variables = queryVariables(node);
     if (isAttached()) {
       List<String> flags = findDisabledFlags(node);

@@ -41,6 +41,12 @@ interface Flavor {
   /** Returns a query like {@code SHOW VARIABLES}, with each value's origin as the value. */
   String getVariableOriginsSql();
 
+  /**
+   * Like {@link #getVariableOriginsSql}, with a value that {@code SET GLOBAL} changes. MariaDB
+   * reveals only a variable's first such change.
+   */
+  String getVariableChangesSql();
+
   /** Returns the {@code SHOW REPLICA STATUS} of every replication channel. */
   List<SqlRow> queryChannels(SqlSession session) throws SQLException;
 

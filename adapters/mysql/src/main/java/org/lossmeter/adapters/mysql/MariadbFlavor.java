@@ -65,6 +65,11 @@ final class MariadbFlavor implements Flavor {
   }
 
   @Override
+  public String getVariableChangesSql() {
+    return getVariableOriginsSql();
+  }
+
+  @Override
   public String getStatusTable() {
     return "information_schema.global_status";
   }

@@ -170,7 +170,7 @@ final class MysqlConnector implements SqlConnector {
     options.setProperty("autocommit", "true");
     options.setProperty("initSql", sessionSql);
     options.setProperty("allowLocalInfile", "false");
-    options.setProperty("socketFactory", ProvidedSocketFactory.class.getName());
+    options.setProperty("socketFactory", MysqlSocketFactory.class.getName());
     options.setProperty("connectTimeout", Long.toString(timeout.toMillis()));
     options.setProperty("socketTimeout", Long.toString(timeout.toMillis()));
     if (tls != null) {

@@ -58,6 +58,11 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
+  public String getVariableChangesSql() {
+    return "SELECT variable_name AS Variable_name, set_time AS Value FROM performance_schema.variables_info";
+  }
+
+  @Override
   public String getStatusTable() {
     return "performance_schema.global_status";
   }

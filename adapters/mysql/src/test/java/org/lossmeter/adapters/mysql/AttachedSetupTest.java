@@ -261,13 +261,10 @@ class AttachedSetupTest {
         () ->
             assertThatThrownBy(() -> cluster.attachCluster(login))
                 .isInstanceOf(PermanentSetupException.class)
-                .hasMessageContaining(NODE_3));
+                .hasMessageContaining("SELECT ON performance_schema.replication_applier_conf"));
 
-    String applierError = queryApplierError(NODE_3);
-    // MySQL reports a missing global privilege as 1227, and one on a table as 1142.
-    assertThat(applierError).isIn("0", "1227", "1142");
-    KnownIssue.expectFailure(
-        "unchecked-applier-privileges", () -> assertThat(applierError).isEqualTo("0"));
+    assertThat(hasProbeTable(NODE_1)).isFalse();
+    assertThat(queryApplierError(NODE_3)).isEqualTo("0");
   }
 
   @Test

@@ -94,15 +94,6 @@ class MysqlConnectorTest {
     }
   }
 
-  /** A TCP proxy turns each probe's reset into an orderly close, which the server counts. */
-  @Test
-  void handshakeCountDoesNotGrowWithThePause(@TempDir Path directory) throws IOException {
-    int handshakeCount = countHandshakesBeyondLimit(directory);
-
-    KnownIssue.expectFailure(
-        "long-pause-blocks-host", () -> assertThat(handshakeCount).isLessThanOrEqualTo(1));
-  }
-
   /** Counts the probes of a silent node during three status requests. */
   private static int countHandshakesBeyondLimit(Path directory) throws IOException {
     try (ServerSocketChannel silentNode = ServerSocketChannel.open()) {
@@ -178,8 +169,7 @@ class MysqlConnectorTest {
 
         writePacket(channel, "\377\025\004#28000Access denied");
         assertThatThrownBy(login::get).hasMessageContaining("Access denied");
-        KnownIssue.expectFailure(
-            "wide-charset-refused", () -> assertThat(collationId).isNotEqualTo(utf16CollationId));
+        assertThat(collationId).isNotEqualTo(utf16CollationId);
       }
     }
   }

@@ -252,7 +252,8 @@ record ConfigurationInspector(
     if (node.equals(nodes.get(0))) {
       if (hasTag(node, "nofailover")) {
         throw new UsageException(
-            patroni.getLocation("/tags/nofailover")
+            patroni.getLocation(
+ patroni.content().at("/tags/nofailover").isMissingNode() ? "/tags/failover_priority" : "/tags/nofailover")
                 + ": "
                 + node.name
                 + " is the first leader, so it cannot have the tag nofailover");

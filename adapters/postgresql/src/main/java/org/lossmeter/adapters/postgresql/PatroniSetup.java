@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,19 @@ final class PatroniSetup {
    */
   static final int ETCD_CLIENT_PORT = 2379;
 
+  /** Under {@code log_error_verbosity = verbose}, the SQLSTATE follows the severity. */
+  private static final String LOG_PREFIX = "LOG:  (?:[0-9A-Z]{5}: )?+";
+
+  /** The texts by which Patroni logs why it does not promote a node, with their meanings. */
+  static final Map<String, String> PROMOTION_OBSTACLES =
+      Map.of(
+          "My wal position exceeds maximum replication lag",
+          "its lag exceeds maximum_lag_on_failover",
+          "is behind last known cluster timeline",
+          "check_timeline excludes its timeline",
+          "because I am not allowed to promote",
+          "it has the tag nofailover");
+
   /**
    * A trial drops the user's {@code log} section, so Patroni logs at INFO. The startup process
    * fails on damaged files, which the restore judges. A reload may raise {@code log_min_messages}.
@@ -45,15 +59,15 @@ final class PatroniSetup {
           Pattern.compile("INFO: postmaster pid=(\\d+)"),
           Pattern.compile(
               "INFO: (Demoting self \\(|running pg_rewind from|reinitializing due to)"
-                  + "|LOG:  startup process .* (signal 6:|exit code 1$)"),
+                  + "|" + LOG_PREFIX + "startup process .* (signal 6:|exit code 1$)"),
           Pattern.compile("WARNING: Postgresql is not running"),
           Pattern.compile(
-              "LOG:  (?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
+              LOG_PREFIX + "(?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
                   + "|FATAL:  .*due to unexpected postmaster exit"),
-          Pattern.compile("LOG:  starting PostgreSQL "),
-          Pattern.compile("LOG:  received \\w+ shutdown request"),
+          Pattern.compile(LOG_PREFIX + "starting PostgreSQL "),
+          Pattern.compile(LOG_PREFIX + "received \\w+ shutdown request"),
           Pattern.compile(
-              "LOG:  (database system is shut down|received SIGHUP)"
+              LOG_PREFIX + "(database system is shut down|received SIGHUP)"
                   + "|WARNING: Sending SIGKILL to Postmaster"));
 
   private static final int ETCD_PEER_PORT = 2380;

@@ -273,4 +273,9 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
   public Map<String, LossMechanism> getLossLogTexts() {
     return PostgresqlLossCauses.LOG_TEXTS;
   }
+
+  @Override
+  public Map<String, String> getPromotionObstacleLogTexts() {
+    return PatroniSetup.PROMOTION_OBSTACLES;
+  }
 }

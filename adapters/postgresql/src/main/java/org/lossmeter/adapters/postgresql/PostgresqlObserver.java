@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapter.ProbeDataCleaner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -26,8 +28,9 @@ import org.postgresql.util.PSQLState;
  * The administration that changes no role, which is all that an attached cluster gets. It writes to
  * the attempt's table only. Thread-safe.
  */
-class PostgresqlObserver implements ClusterObserver {
+class PostgresqlObserver implements ClusterObserver, ProbeDataCleaner {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DROP_TIMEOUT = Duration.ofSeconds(30);
 
   private static final String POSITION_QUERY =
       """
@@ -203,6 +206,17 @@ class PostgresqlObserver implements ClusterObserver {
   public void prepareFinalRead(String node, Duration timeout) throws IOException {
     pool.runUpdate(
         node, timeout, session -> new ServerSession(session, timeout).endLoadSessions(plan));
+  }
+
+  @Override
+  public void deleteProbeData(String primary) throws IOException {
+    String sql = "SELECT set_config('synchronous_commit', 'local', true); " + formatDeleteCommand();
+    pool.runUpdate(primary, DROP_TIMEOUT, session -> session.executeStatement(sql));
+  }
+
+  @Override
+  public String formatDeleteCommand() {
+    return ProbeTable.formatDropStatement(plan.attemptId(), "");
   }
 
   @Override

@@ -15,8 +15,9 @@ import sys
 
 import yaml
 from patroni.config import Config
+from patroni.dcs import Member
 from patroni.postgresql.validator import transform_postgresql_parameter_value
-from patroni.utils import parse_bool, patch_config
+from patroni.utils import parse_bool, parse_int, patch_config
 from patroni.version import __version__
 
 DYNAMIC_SECTION = "/bootstrap/dcs"
@@ -95,6 +96,21 @@ def transform_parameters(version, parameters):
     return {name: str(value) for name, value in transformed.items() if value is not None}
 
 
+def list_enabled_tags(tags, locations):
+    """Includes nofailover and nosync if the node's priority implies them. An explicit tag takes precedence."""
+    enabled = [name for name, value in tags.items() if value]
+    for tag, priority_name in (("nofailover", "failover_priority"), ("nosync", "sync_priority")):
+        priority = parse_int(tags.get(priority_name))
+        if tags.get(tag) is None and priority is not None and priority <= 0:
+            if not hasattr(Member, priority_name):
+                sys.exit(
+                    f"{locations.get('/tags/' + priority_name)}: the installed Patroni {__version__} would ignore "
+                    f"{priority_name}: {priority}; install your cluster's version, or write {tag}: true"
+                )
+            enabled.append(tag)
+    return enabled
+
+
 def resolve_files(version, overrides, first_files, files):
     content, locations = load_files(files)
     if first_files and first_files != files:
@@ -116,7 +132,7 @@ def resolve_files(version, overrides, first_files, files):
         "locations": locations,
         "dynamic": configuration.dynamic_configuration,
         "parameters": transform_parameters(version, configuration["postgresql"]["parameters"]),
-        "enabled_tags": [name for name, value in configuration.get("tags", {}).items() if value],
+        "enabled_tags": list_enabled_tags(configuration.get("tags", {}), locations),
         "base_file": configuration["postgresql"].get("custom_conf"),
         "ttl_seconds": configuration["ttl"],
         "loop_seconds": configuration["loop_wait"],

@@ -301,6 +301,13 @@ class ConfigurationInspectorTest {
   }
 
   @Test
+  void zeroPriorityIsNeverIgnored() {
+    // A Patroni that knows the tag reads it as nofailover, which the first leader cannot have.
+    assertThatThrownBy(() -> inspectFile("a.yml", "tags: {failover_priority: 0}"))
+        .hasMessageMatching("(?s).*a.yml, line 1: .*(ignore failover_priority: 0|tag nofailover).*");
+  }
+
+  @Test
   void quorumModeDependsOnThePatroniVersion() throws IOException {
     String content = "bootstrap: {dcs: {synchronous_mode: quorum}}";
     Path program = ServerPrograms.findTool(PatroniTool.PATRONI, LocalConfiguration.load(null));

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.redis;
 
+import org.lossmeter.adapter.ProbeDataCleaner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ import redis.clients.jedis.Jedis;
 /**
  * The administration that changes no role, and so works under any failover manager. Thread-safe.
  */
-class RedisObserver implements ClusterObserver {
+class RedisObserver implements ClusterObserver, ProbeDataCleaner {
+  private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(30);
   private static final String UNUSED_CLIENT_ID = Long.toString(Long.MAX_VALUE);
 
   final AttemptPlan plan;
@@ -154,6 +156,21 @@ class RedisObserver implements ClusterObserver {
   public void restoreReplication(String primary) throws IOException {
     new ReplicaRestore(plan, connector, primary)
         .restoreReplicas(nodes.stream().filter(node -> !node.equals(primary)).toList());
+  }
+
+  @Override
+  public void deleteProbeData(String primary) throws IOException {
+    connector.runQuery(
+        primary,
+        DELETE_TIMEOUT,
+        jedis ->
+RedisConnector.runPipeline(jedis, connector.scanKeys(jedis).stream().map(key -> List.of("UNLINK", key)).toList()));
+  }
+
+  @Override
+  public String formatDeleteCommand() {
+    return "%1$s-cli --scan --pattern '%2$s*' | xargs -r %1$s-cli UNLINK"
+        .formatted(plan.settings().database().type(), connector.getKeyPrefix());
   }
 
   @Override

@@ -63,7 +63,7 @@ class SentinelAdminTest {
         .ignoreException(IOException.class)
         .untilAsserted(() -> connector.queryInfo(Sentinel.PROCESS_NAME));
 
-    KnownIssue.expectFailure(
+    KnownIssue.expectStatedLimit(
         "unconfirmed-tool-lines",
         () ->
             assertThatThrownBy(cluster.getManager()::startMonitoring)

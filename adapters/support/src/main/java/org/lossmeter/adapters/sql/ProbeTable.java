@@ -24,4 +24,10 @@ public record ProbeTable(String name) {
     return "INSERT INTO %1$s (%2$s, %3$s) SELECT %2$s, %3$s FROM %1$s WHERE FALSE"
         .formatted(name, KEY_COLUMN, VALUE_COLUMN);
   }
+
+  /** Returns the statement that drops every table of an attempt. {@code qualifier} precedes each name. */
+  public static String formatDropStatement(String attemptId, String qualifier) {
+    return "DROP TABLE IF EXISTS %1$s%2$s, %1$s%3$s"
+        .formatted(qualifier, forAttempt(attemptId).name(), AccountTable.forAttempt(attemptId).name());
+  }
 }

@@ -6,7 +6,7 @@ import java.net.Socket;
 import javax.net.SocketFactory;
 
 /** Gives a JDBC driver the sockets of the calling thread's provider, or else plain sockets. */
-public final class ProvidedSocketFactory extends SocketFactory {
+public class ProvidedSocketFactory extends SocketFactory {
   private static final ThreadLocal<Provider> PROVIDER = ThreadLocal.withInitial(() -> Socket::new);
 
   /** Creates unconnected sockets. */

@@ -177,7 +177,7 @@ final class CampaignModel {
                   List.of(),
                   false,
                   null,
-                  new ObservedSetup(replication, List.of())),
+                  new ObservedSetup(replication, List.of()), List.of()),
           List.of());
     }
   }

@@ -1,5 +1,6 @@
 package org.lossmeter.agent.attempt;
 
+import org.lossmeter.adapter.ProbeDataCleaner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -34,6 +35,27 @@ public record DatabaseAccess(
       return context.plan().settings().load().accounts() > 0
           ? FinalRows.scanWithBalances(counting, context.plan().attemptId(), node)
           : FinalRows.scanNode(counting, context.plan().attemptId(), node);
+    }
+  }
+
+  /** Throws with the command that deletes it, if the account or the cluster's state prevents that. */
+  public void deleteProbeData(String primary) throws IOException {
+    try (ClusterObserver observer = adapter.createClusterObserver(context)) {
+      if (context.plan().settings().database().cluster() == null
+          || !(observer instanceof ProbeDataCleaner cleaner)) {
+        return;
+      }
+      try {
+        // A write to a node that is no longer the primary would make it diverge.
+        if (!observer.getStatus(primary).primary()) {
+          throw new IOException(primary + " is no longer the primary");
+        }
+        cleaner.deleteProbeData(primary);
+      } catch (IOException e) {
+        throw new IOException(
+            e.getMessage() + ". To delete it, run on the primary: " + cleaner.formatDeleteCommand(),
+            e);
+      }
     }
   }
 

@@ -72,6 +72,7 @@ public final class Deployment {
   private final EventLoop loop;
   private final DatabaseAdapter adapter;
   private final NodeLauncher nodeLauncher;
+  private final Map<String, Map<String, String>> logDetailsByText;
   private final LogTextScanner logScanner;
   private final Dialer dialer;
   private final Map<String, ManagedProcess> processes = new ConcurrentSkipListMap<>();
@@ -117,7 +118,8 @@ public final class Deployment {
             this::recordHookReport);
     this.adapter = Adapters.find(plan.settings().database().type());
     this.nodeLauncher = adapter.createNodeLauncher();
-    this.logScanner = new LogTextScanner(adapter.getLossLogTexts().keySet());
+    this.logDetailsByText = LogTexts.indexEventDetails(adapter);
+    this.logScanner = new LogTextScanner(logDetailsByText.keySet());
     this.dialer = network.createDialer(plan);
     this.faults =
         new FaultApplier(
@@ -311,9 +313,7 @@ public final class Deployment {
 
   private void recordLogTexts(ManagedProcess process) {
     for (String text : logScanner.findNewTexts(process.getFiles().getLogFile())) {
-      LossMechanism mechanism = Objects.requireNonNull(adapter.getLossLogTexts().get(text));
-      process.recordEvent(
-          EventKinds.SERVER_LOG, Map.of("mechanism", mechanism.getLabel(), "text", text));
+      process.recordEvent(EventKinds.SERVER_LOG, Objects.requireNonNull(logDetailsByText.get(text)));
     }
   }
 

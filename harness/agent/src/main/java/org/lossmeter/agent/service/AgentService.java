@@ -187,6 +187,15 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Void> deleteProbeData(long generation, String attemptId, String primary) {
+    return runAsync(
+        () -> {
+          checkGeneration(generation);
+          getDeployment(attemptId).getDatabase().deleteProbeData(primary);
+        });
+  }
+
+  @Override
   public CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData) {
     return runAsync(() -> checkGeneration(generation).stopAttempt(attemptId, keepData));
   }

@@ -82,7 +82,7 @@ class SupervisedServerTest {
 
     server.recordSample(List.of(), 0, true);
 
-    KnownIssue.expectFailure(
+    KnownIssue.expectStatedLimit(
         "exit-during-patroni-transition",
         () -> assertThat(server.countUnplannedExits()).isPositive());
   }

@@ -50,6 +50,11 @@ public final class AttemptAgents {
     return runOperation(agents, api -> api.stopAttempt(fleet.getGeneration(), attemptId, keepData));
   }
 
+  Replies<Void> deleteProbeData(Collection<Endpoint> recipients, String primary) {
+    return runOperation(
+        recipients, api -> api.deleteProbeData(fleet.getGeneration(), attemptId, primary));
+  }
+
   Replies<List<String>> retainData(Set<String> processes) {
     return runOperation(agents, api -> api.retainData(fleet.getGeneration(), attemptId, processes));
   }

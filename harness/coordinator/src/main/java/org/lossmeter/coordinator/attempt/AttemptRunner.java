@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.attempt;
 
+import org.lossmeter.result.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,9 @@ public final class AttemptRunner {
     diskUsage.values().forEach(bytesByProcess::putAll);
     Set<String> kept = retention.decideRetention(directory, result, lossExpected, bytesByProcess);
     long startMillis = state.getElapsedMillis();
+    if (kept.isEmpty()) {
+      deleteProbeData(result);
+    }
     logFailures(agents.stopAttempt(!kept.isEmpty()), "Teardown");
     if (!kept.isEmpty()) {
       retention.recordDecision(directory, bytesByProcess, retainData(kept));
@@ -165,6 +169,18 @@ public final class AttemptRunner {
 
   public List<RoundFindings> listRoundFindings() {
     return state.findings.listRounds();
+  }
+
+  /** The durable recording replaces the rows. After any other verdict, they remain as evidence. */
+  private void deleteProbeData(TrialResult result) {
+    if (info.settings().database().cluster() == null || result.verdict() != Verdict.ZERO_LOSS) {
+      return;
+    }
+    String primary = result.rounds().get(result.rounds().size() - 1).newPrimary();
+    logFailures(
+        agents.deleteProbeData(
+            placement.listAgents(role -> role == Role.CONTROLLER), Objects.requireNonNull(primary)),
+        "Deleting the probe data");
   }
 
   /** Returns the {@code requested} processes whose data also fits their agents' limits. */

@@ -81,7 +81,7 @@ class WorkerTest {
 
     long uncoveredCount = simulated.countUncoveredWrites(/* machineSurvived= */ true);
     assertThat(uncoveredCount).isLessThanOrEqualTo(300);
-    KnownIssue.expectFailure(
+    KnownIssue.expectStatedLimit(
         "slow-writes-uncovered", () -> assertThat(uncoveredCount).isLessThan(100));
   }
 
@@ -97,7 +97,7 @@ class WorkerTest {
     simulated.runTicks(1);
 
     long errorMillis = simulated.ackStartMillis.get(0) - arrivalMillis;
-    KnownIssue.expectFailure(
+    KnownIssue.expectStatedLimit(
         "starved-worker-downtime", () -> assertThat(errorMillis).isBetween(0L, 100L));
   }
 

@@ -79,7 +79,8 @@ public final class TrialDiagnosis {
         recording.events().stream()
             .anyMatch(event -> event.kind().equals(EventKinds.LOCAL_PROGRAMS)),
         trial.labels().get(Diagnosis.LOCAL_CONFIGURATION_LABEL),
-        trial.observations() == null ? null : ObservedSetup.of(trial.observations().servers()));
+        trial.observations() == null ? null : ObservedSetup.of(trial.observations().servers()),
+        PromotionObstacles.listObstacles(recording.events(), result.reasons()));
   }
 
   /** A percentile of all clients lies between the lowest and the highest of the workers' values. */

@@ -66,6 +66,7 @@ public record TrialView(TrialResult result) {
   public List<String> listReasons() {
     List<String> lines =
         new ArrayList<>(Phrases.describeReasons(result.reasons(), result.reasonDetails()));
+    lines.addAll(result.diagnosis().promotionObstacles());
     List<RoundFindings> rounds =
         result.roundFindings().stream().filter(RoundFindings::hasFinding).toList();
     for (RoundFindings round : rounds.subList(0, Math.min(MAX_LISTED_ROUNDS, rounds.size()))) {

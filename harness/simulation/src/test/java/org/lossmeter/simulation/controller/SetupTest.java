@@ -75,7 +75,7 @@ class SetupTest {
 
     trial.runToRecording();
 
-    KnownIssue.expectFailure("transient-setting-change", this::assertSettingChangeIsRecorded);
+    KnownIssue.expectStatedLimit("transient-setting-change", this::assertSettingChangeIsRecorded);
   }
 
   private void assertSettingChangeIsRecorded() {

@@ -106,6 +106,10 @@ class AttachedClusterTest {
       JsonNode failover = trial.readJson("recording/trial.json").get("failover");
       assertThat(failover.get("old_primary").asText()).isEqualTo("database-3");
       assertThat(failover.get("new_primary").asText()).isIn("database-1", "database-2");
+      int primaryIndex = failover.get("new_primary").asText().equals("database-1") ? 2 : 1;
+      try (Jedis newPrimary = deployment.connectToServer(primaryIndex)) {
+        assertThat(newPrimary.keys("*")).as("the keys after zero_loss").containsExactly("orders");
+      }
     }
   }
 

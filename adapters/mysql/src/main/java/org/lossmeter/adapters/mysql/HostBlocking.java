@@ -1,0 +1,51 @@
+package org.lossmeter.adapters.mysql;
+
+import java.math.BigInteger;
+import java.sql.SQLException;
+import org.apache.commons.lang3.StringUtils;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlSession;
+
+/**
+ * Decides whether the handshakes that a paused node leaves unanswered could get lossmeter's host
+ * blocked. They end with a reset, which the server charges to no host, but a TCP proxy turns that
+ * into an orderly close.
+ *
+ * @param peer the client's {@code host:port}, as the server sees it
+ */
+record HostBlocking(String node, ServerVariables variables, String peer) {
+  /** Each process abandons at most one handshake per second and node. */
+  private static final BigInteger MIN_SAFE_ERROR_LIMIT = BigInteger.valueOf(100_000);
+
+  static String queryPeer(SqlSession session) throws SQLException {
+    return session.queryText(
+        "SELECT host FROM information_schema.processlist WHERE id = CONNECTION_ID()");
+  }
+
+  /** The server counts errors only in its host cache, which omits the loopback address. */
+  boolean isPossible() {
+    return !variables.isEnabled("skip_name_resolve")
+        && variables.getCount("host_cache_size") > 0
+        && new BigInteger(variables.getText("max_connect_errors")).compareTo(MIN_SAFE_ERROR_LIMIT)
+            < 0
+        && !StringUtils.substringBeforeLast(peer, ":").matches("localhost|127\\.0\\.0\\.1|::1");
+  }
+
+  /**
+   * Throws if the host can be blocked and a proxy carries its connections.
+   *
+   * @param localPort the client's own port of the connection from {@code peer}
+   * @param hasLinkFaults whether lossmeter's relay carries the trial's connections
+   */
+  void refuseProxy(int localPort, boolean hasLinkFaults) throws PermanentSetupException {
+    if (isPossible() && (hasLinkFaults || !peer.endsWith(":" + localPort))) {
+      throw new PermanentSetupException(
+          "%s has max_connect_errors=%s and is reached through %s, so a pause of that node could block this host; set max_connect_errors to at least %s, or host_cache_size to 0"
+              .formatted(
+                  node,
+                  variables.getText("max_connect_errors"),
+                  hasLinkFaults ? "the relay of the link faults" : "a proxy",
+                  MIN_SAFE_ERROR_LIMIT));
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HostBlockingTest {
+  private static final int LOCAL_PORT = 40_000;
+  private static final ServerVariables DEFAULTS =
+      ServerVariables.normalizeNames(
+          Map.of("skip_name_resolve", "OFF", "host_cache_size", "279", "max_connect_errors", "100"));
+
+  @ParameterizedTest
+  @CsvSource({"proxy.example:50000, false", "client.example:40000, true"})
+  void proxyIsRefusedUnderTheDefaults(String peer, boolean hasLinkFaults) {
+    assertThatThrownBy(
+            () -> new HostBlocking("node", DEFAULTS, peer).refuseProxy(LOCAL_PORT, hasLinkFaults))
+        .hasMessageContainingAll("max_connect_errors=100", "host_cache_size to 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "client.example:40000, max_connect_errors, 100",
+    "localhost:50000, max_connect_errors, 100",
+    "proxy.example:50000, max_connect_errors, 18446744073709551615",
+    "proxy.example:50000, host_cache_size, 0",
+    "192.0.2.1:50000, skip_name_resolve, ON"
+  })
+  void harmlessRouteIsAccepted(String peer, String name, String value) {
+    HostBlocking blocking = new HostBlocking("node", DEFAULTS.withValue(name, value), peer);
+
+    assertThatCode(() -> blocking.refuseProxy(LOCAL_PORT, false)).doesNotThrowAnyException();
+  }
+}
