@@ -50,7 +50,8 @@ public record Diagnosis(
 
   public static final Diagnosis NONE =
       new Diagnosis(
-          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null, null, List.of());
+          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null,
+          null, List.of());
 
   /**
    * Returns the timings and explanations of the rounds with {@code numbers}, which count from 1.
@@ -76,7 +77,8 @@ public record Diagnosis(
             .toList(),
         localPrograms,
         localConfigurationFile,
-        observedSetup, promotionObstacles);
+        observedSetup,
+        promotionObstacles);
   }
 
   /**

@@ -19,7 +19,9 @@ public final class KnownIssue {
     fail("Known issue %s is gone. Assert directly, and remove it from the manual.", issueId);
   }
 
-  /** Like {@link #expectFailure}, for a limit that docs/guarantees.md states and no fix can remove. */
+  /**
+   * Like {@link #expectFailure}, for a limit that docs/guarantees.md states and no fix can remove.
+   */
   public static void expectStatedLimit(String limitId, Runnable assertion) {
     expectFailure(limitId, assertion);
   }

@@ -1,13 +1,10 @@
 package org.lossmeter.adapters.mysql;
 
-import org.lossmeter.settings.FaultStep;
-import org.lossmeter.adapters.sql.SqlSession;
-import java.sql.SQLException;
-import java.sql.Connection;
-import org.lossmeter.adapter.ProbeDataCleaner;
 import static org.lossmeter.adapters.mysql.ClusterChecks.STATUS_TIMEOUT;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +15,15 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapter.ProbeDataCleaner;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.FaultStep;
 
 /**
  * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.

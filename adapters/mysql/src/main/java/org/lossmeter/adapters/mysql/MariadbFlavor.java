@@ -1,13 +1,13 @@
 package org.lossmeter.adapters.mysql;
 
 import java.nio.file.Path;
-import org.lossmeter.adapters.MinimumVersion;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.lossmeter.adapters.MinimumVersion;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapters.ClientTls;
-import org.lossmeter.adapters.sql.ProvidedSocketFactory;
 import org.lossmeter.adapters.sql.ProvidedTlsFactory;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.common.Endpoint;

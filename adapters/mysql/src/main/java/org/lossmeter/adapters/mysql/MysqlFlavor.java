@@ -1,11 +1,11 @@
 package org.lossmeter.adapters.mysql;
 
-import java.util.ArrayList;
 import java.nio.file.Path;
-import org.lossmeter.adapters.MinimumVersion;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.lossmeter.adapters.MinimumVersion;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Endpoint;

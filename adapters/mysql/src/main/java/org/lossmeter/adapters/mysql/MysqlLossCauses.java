@@ -16,10 +16,14 @@ import org.lossmeter.settings.TrialSettings;
 final class MysqlLossCauses {
   static final Map<String, LossMechanism> LOG_TEXTS =
       Map.of(
-          "Forced shutdown. Some updates might not be replicated", LossMechanism.FORCED_SHUTDOWN,
-          "Timeout waiting for reply of binlog", LossMechanism.FALLBACK,
-          "Recovery from source pos", LossMechanism.BACKLOG_LOST_AT_RESTART,
- "Recovery from master pos", LossMechanism.BACKLOG_LOST_AT_RESTART);
+          "Forced shutdown. Some updates might not be replicated",
+          LossMechanism.FORCED_SHUTDOWN,
+          "Timeout waiting for reply of binlog",
+          LossMechanism.FALLBACK,
+          "Recovery from source pos",
+          LossMechanism.BACKLOG_LOST_AT_RESTART,
+          "Recovery from master pos",
+          LossMechanism.BACKLOG_LOST_AT_RESTART);
 
   private static final Map<String, String> SAFE_VALUES =
       Map.of(

@@ -1,8 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
-import java.util.Optional;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.lossmeter.adapters.configuration.ConfigurationFormat;
 

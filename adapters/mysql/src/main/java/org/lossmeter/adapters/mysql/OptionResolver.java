@@ -205,7 +205,8 @@ final class OptionResolver {
       String library = SemiSyncPlugins.of(variables).findLibrary(name);
       addUserOption(new ServerOption(SemiSyncPlugins.LOAD_OPTION, library, setting.origin()));
     }
-    addUserOption(new ServerOption(variables.getServerName(name), setting.value(), setting.origin()));
+    addUserOption(
+        new ServerOption(variables.getServerName(name), setting.value(), setting.origin()));
   }
 
   private void addRequiredOptions(ServerVariables configured, boolean semiSyncFiles) {

@@ -2,6 +2,7 @@ package org.lossmeter.adapters.mysql;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -55,11 +56,13 @@ final class RuntimeChanges {
             ServerVariables.queryVariables(session, flavor.getVariableChangesSql()));
     Sample first =
         firstSamplesByNode.merge(
-            server.node(), sample, (earlier, later) -> earlier.continuesWith(later) ? earlier : later);
+            server.node(),
+            sample,
+            (earlier, later) -> earlier.continuesWith(later) ? earlier : later);
     List<String> changedNames =
         names.stream()
             .filter(name -> !first.markers().getText(name).equals(sample.markers().getText(name)))
-            .map(sample.markers()::getServerName)
+            .map(name -> sample.markers().getServerName(name).toLowerCase(Locale.ROOT))
             .toList();
     if (changedNames.isEmpty()) {
       return server;

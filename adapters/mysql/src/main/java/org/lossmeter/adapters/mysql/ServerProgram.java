@@ -1,9 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
-import org.apache.commons.io.function.Uncheck;
-import org.agrona.IoUtil;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,6 +13,8 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.agrona.IoUtil;
+import org.apache.commons.io.function.Uncheck;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 

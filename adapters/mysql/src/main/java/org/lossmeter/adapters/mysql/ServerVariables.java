@@ -99,7 +99,8 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
           String name = normalizeName(serverName);
           normalized.put(name, value);
           // MySQL also lists the deprecated spelling of a renamed variable.
-          serverNames.merge(name, serverName, (first, second) -> first.equals(name) ? first : second);
+          serverNames.merge(
+              name, serverName, (first, second) -> first.equals(name) ? first : second);
         });
     return new ServerVariables(normalized, serverNames);
   }
@@ -130,7 +131,8 @@ record ServerVariables(Map<String, String> values, Map<String, String> serverNam
   /** Also spells a variable of a plug-in that is not loaded. */
   String getServerName(String name) {
     return serverNames.getOrDefault(
-        name, name.startsWith(SemiSyncPlugins.PREFIX) ? SemiSyncPlugins.of(this).spellName(name) : name);
+        name,
+        name.startsWith(SemiSyncPlugins.PREFIX) ? SemiSyncPlugins.of(this).spellName(name) : name);
   }
 
   ServerVariables withValue(String name, String value) {

@@ -33,11 +33,7 @@ record SettingsOptions(TrialSettings settings, Flavor flavor) {
     }
     return values.entrySet().stream()
         .map(
-            entry ->
-                new ServerOption(
-                    entry.getKey(),
-                    entry.getValue().toString(),
-                    "replication.*"))
+            entry -> new ServerOption(entry.getKey(), entry.getValue().toString(), "replication.*"))
         .toList();
   }
 

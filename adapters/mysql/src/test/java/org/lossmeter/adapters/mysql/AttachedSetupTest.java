@@ -27,7 +27,6 @@ import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 
 /** Set-up must leave the replication of an attached cluster's other data running. */

@@ -11,7 +11,8 @@ class HostBlockingTest {
   private static final int LOCAL_PORT = 40_000;
   private static final ServerVariables DEFAULTS =
       ServerVariables.normalizeNames(
-          Map.of("skip_name_resolve", "OFF", "host_cache_size", "279", "max_connect_errors", "100"));
+          Map.of(
+              "skip_name_resolve", "OFF", "host_cache_size", "279", "max_connect_errors", "100"));
 
   @ParameterizedTest
   @CsvSource({"proxy.example:50000, false", "client.example:40000, true"})

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapters.sql.ProvidedSocketFactory;
 import org.lossmeter.adapters.sql.SqlDialect;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 

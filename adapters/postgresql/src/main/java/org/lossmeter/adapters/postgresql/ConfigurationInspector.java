@@ -253,7 +253,9 @@ record ConfigurationInspector(
       if (hasTag(node, "nofailover")) {
         throw new UsageException(
             patroni.getLocation(
- patroni.content().at("/tags/nofailover").isMissingNode() ? "/tags/failover_priority" : "/tags/nofailover")
+                    patroni.content().at("/tags/nofailover").isMissingNode()
+                        ? "/tags/failover_priority"
+                        : "/tags/nofailover")
                 + ": "
                 + node.name
                 + " is the first leader, so it cannot have the tag nofailover");

@@ -59,7 +59,9 @@ final class DelegatedCommands {
 
   private DelegatedCommands() {}
 
-  /** Returns the superuser's statements, one per line, for a server's {@code server_version_num}. */
+  /**
+   * Returns the superuser's statements, one per line, for a server's {@code server_version_num}.
+   */
   static String formatSetupScript(TrialSettings settings, int versionNumber) {
     List<String> names =
         Stream.concat(
@@ -73,7 +75,9 @@ final class DelegatedCommands {
         .formatted(String.join(", ", names));
   }
 
-  /** Stores {@code value} in postgresql.auto.conf, or removes {@code name} from it if that is null. */
+  /**
+   * Stores {@code value} in postgresql.auto.conf, or removes {@code name} from it if that is null.
+   */
   static void alterSystem(SqlSession session, String name, @Nullable String value)
       throws SQLException {
     String literal =

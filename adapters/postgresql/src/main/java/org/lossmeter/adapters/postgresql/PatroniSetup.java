@@ -1,12 +1,12 @@
 package org.lossmeter.adapters.postgresql;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RestoreRequest;
@@ -59,15 +59,19 @@ final class PatroniSetup {
           Pattern.compile("INFO: postmaster pid=(\\d+)"),
           Pattern.compile(
               "INFO: (Demoting self \\(|running pg_rewind from|reinitializing due to)"
-                  + "|" + LOG_PREFIX + "startup process .* (signal 6:|exit code 1$)"),
+                  + "|"
+                  + LOG_PREFIX
+                  + "startup process .* (signal 6:|exit code 1$)"),
           Pattern.compile("WARNING: Postgresql is not running"),
           Pattern.compile(
-              LOG_PREFIX + "(?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
+              LOG_PREFIX
+                  + "(?!startup process .* signal 6:).*\\(PID \\d+\\) was terminated by signal"
                   + "|FATAL:  .*due to unexpected postmaster exit"),
           Pattern.compile(LOG_PREFIX + "starting PostgreSQL "),
           Pattern.compile(LOG_PREFIX + "received \\w+ shutdown request"),
           Pattern.compile(
-              LOG_PREFIX + "(database system is shut down|received SIGHUP)"
+              LOG_PREFIX
+                  + "(database system is shut down|received SIGHUP)"
                   + "|WARNING: Sending SIGKILL to Postmaster"));
 
   private static final int ETCD_PEER_PORT = 2380;

@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.postgresql;
 
-import org.lossmeter.adapters.MinimumVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapters.MinimumVersion;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -205,7 +205,9 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
     if (name.startsWith(PatroniSettings.SYNCHRONOUS_MODE)) {
       return name + ": " + value;
     }
-    return value.matches("\\w+") ? name + "=" + value : ServerParameters.formatLine(name, value).strip();
+    return value.matches("\\w+")
+        ? name + "=" + value
+        : ServerParameters.formatLine(name, value).strip();
   }
 
   @Override

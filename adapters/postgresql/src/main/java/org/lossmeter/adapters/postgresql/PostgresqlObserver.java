@@ -1,7 +1,5 @@
 package org.lossmeter.adapters.postgresql;
 
-import org.lossmeter.adapters.sql.ProbeTable;
-import org.lossmeter.adapter.ProbeDataCleaner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +10,8 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
+import org.lossmeter.adapter.ProbeDataCleaner;
+import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;

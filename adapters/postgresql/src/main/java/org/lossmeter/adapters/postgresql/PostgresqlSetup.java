@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.SupervisorPatterns;

@@ -11,7 +11,6 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.TermRecord;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
-import org.postgresql.PGConnection;
 
 /** The administrative operations on one server. Not thread-safe. */
 record ServerSession(SqlSession session, Duration timeout) {

@@ -304,7 +304,8 @@ class ConfigurationInspectorTest {
   void zeroPriorityIsNeverIgnored() {
     // A Patroni that knows the tag reads it as nofailover, which the first leader cannot have.
     assertThatThrownBy(() -> inspectFile("a.yml", "tags: {failover_priority: 0}"))
-        .hasMessageMatching("(?s).*a.yml, line 1: .*(ignore failover_priority: 0|tag nofailover).*");
+        .hasMessageMatching(
+            "(?s).*a.yml, line 1: .*(ignore failover_priority: 0|tag nofailover).*");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.redis;
 
-import org.lossmeter.adapter.ProbeDataCleaner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.Position;
+import org.lossmeter.adapter.ProbeDataCleaner;
 import org.lossmeter.adapters.SettingConflict;
 import org.lossmeter.adapters.configuration.DirectReplication;
 import org.lossmeter.adapters.resp.RespTerms;
@@ -164,7 +164,9 @@ class RedisObserver implements ClusterObserver, ProbeDataCleaner {
         primary,
         DELETE_TIMEOUT,
         jedis ->
-RedisConnector.runPipeline(jedis, connector.scanKeys(jedis).stream().map(key -> List.of("UNLINK", key)).toList()));
+            RedisConnector.runPipeline(
+                jedis,
+                connector.scanKeys(jedis).stream().map(key -> List.of("UNLINK", key)).toList()));
   }
 
   @Override

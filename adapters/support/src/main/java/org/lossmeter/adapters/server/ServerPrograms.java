@@ -96,10 +96,13 @@ public final class ServerPrograms {
         command.toString());
   }
 
-  /** Like {@link #runProgram}, for a command that prints a version. Throws a {@link UsageException}. */
+  /**
+   * Like {@link #runProgram}, for a command that prints a version. Throws a {@link UsageException}.
+   */
   public static String queryVersion(Path program, String... arguments) {
     try {
-      return runProgram(Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList());
+      return runProgram(
+          Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList());
     } catch (IOException e) {
       throw new UsageException("cannot run " + program + ": " + e.getMessage(), e);
     }

@@ -25,9 +25,13 @@ public record ProbeTable(String name) {
         .formatted(name, KEY_COLUMN, VALUE_COLUMN);
   }
 
-  /** Returns the statement that drops every table of an attempt. {@code qualifier} precedes each name. */
+  /**
+   * Returns the statement that drops every table of an attempt. {@code qualifier} precedes each
+   * name.
+   */
   public static String formatDropStatement(String attemptId, String qualifier) {
     return "DROP TABLE IF EXISTS %1$s%2$s, %1$s%3$s"
-        .formatted(qualifier, forAttempt(attemptId).name(), AccountTable.forAttempt(attemptId).name());
+        .formatted(
+            qualifier, forAttempt(attemptId).name(), AccountTable.forAttempt(attemptId).name());
   }
 }

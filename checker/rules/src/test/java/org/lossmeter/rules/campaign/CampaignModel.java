@@ -177,7 +177,8 @@ final class CampaignModel {
                   List.of(),
                   false,
                   null,
-                  new ObservedSetup(replication, List.of()), List.of()),
+                  new ObservedSetup(replication, List.of()),
+                  List.of()),
           List.of());
     }
   }

@@ -1,6 +1,5 @@
 package org.lossmeter.agent.attempt;
 
-import org.lossmeter.adapter.ProbeDataCleaner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.ProbeDataCleaner;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.process.ManagedProcess;
@@ -38,7 +38,9 @@ public record DatabaseAccess(
     }
   }
 
-  /** Throws with the command that deletes it, if the account or the cluster's state prevents that. */
+  /**
+   * Throws with the command that deletes it, if the account or the cluster's state prevents that.
+   */
   public void deleteProbeData(String primary) throws IOException {
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
       if (context.plan().settings().database().cluster() == null

@@ -45,7 +45,6 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.load.ReservationRelease;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.process.BlockingTasks;
-import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.AttemptPlan;
@@ -313,7 +312,8 @@ public final class Deployment {
 
   private void recordLogTexts(ManagedProcess process) {
     for (String text : logScanner.findNewTexts(process.getFiles().getLogFile())) {
-      process.recordEvent(EventKinds.SERVER_LOG, Objects.requireNonNull(logDetailsByText.get(text)));
+      process.recordEvent(
+          EventKinds.SERVER_LOG, Objects.requireNonNull(logDetailsByText.get(text)));
     }
   }
 

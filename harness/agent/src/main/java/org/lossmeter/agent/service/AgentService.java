@@ -187,7 +187,8 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> deleteProbeData(long generation, String attemptId, String primary) {
+  public CompletableFuture<Void> deleteProbeData(
+      long generation, String attemptId, String primary) {
     return runAsync(
         () -> {
           checkGeneration(generation);

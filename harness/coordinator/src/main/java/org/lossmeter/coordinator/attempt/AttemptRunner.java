@@ -1,6 +1,5 @@
 package org.lossmeter.coordinator.attempt;
 
-import org.lossmeter.result.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +34,7 @@ import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttachedCluster;

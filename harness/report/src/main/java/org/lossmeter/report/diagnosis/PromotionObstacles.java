@@ -14,7 +14,9 @@ import org.lossmeter.recording.Reason;
 final class PromotionObstacles {
   private PromotionObstacles() {}
 
-  /** Returns one sentence per logged reason; none unless {@code reasons} show a missing failover. */
+  /**
+   * Returns one sentence per logged reason; none unless {@code reasons} show a missing failover.
+   */
   static List<String> listObstacles(List<Event> events, Collection<Reason> reasons) {
     if (!reasons.contains(Reason.NO_PRIMARY) && !reasons.contains(Reason.NO_FAILOVER)) {
       return List.of();

@@ -1,6 +1,5 @@
 package org.lossmeter.report.view;
 
-import org.lossmeter.settings.topology.DatabaseType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.StringJoiner;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Diagnosis;
+import org.lossmeter.settings.topology.DatabaseType;
 
 /**
  * The settings that together remove every cause of a trial's or a profile's loss.

@@ -1,9 +1,8 @@
 package org.lossmeter.systemtests.trial;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -44,7 +43,9 @@ class ServerVersionTest {
           Files.writeString(directory.resolve(name), "#!/bin/sh\necho '" + output + "'\n"),
           PosixFilePermissions.fromString("rwx------"));
     }
-    LocalConfiguration machine = LocalConfiguration.load(writeLocalFile("binary_directories: {%s: '%s'}".formatted(type, directory)));
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            writeLocalFile("binary_directories: {%s: '%s'}".formatted(type, directory)));
     TrialSettings settings = SettingsLoader.load(null, List.of("database.type=" + type), 2);
 
     assertThatThrownBy(() -> Adapters.checkMachine(settings, machine))

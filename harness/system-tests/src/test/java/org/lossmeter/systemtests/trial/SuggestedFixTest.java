@@ -42,7 +42,8 @@ class SuggestedFixTest {
         "redis > false > appendonly no"
       })
   void fixMakesTheFileSafe(String type, boolean oldest, String lines) throws IOException {
-    Path file = Files.writeString(directory.resolve("server.conf"), lines.replace('|', '\n') + "\n");
+    Path file =
+        Files.writeString(directory.resolve("server.conf"), lines.replace('|', '\n') + "\n");
     Path localFile =
         Files.writeString(
             directory.resolve("local.yaml"),
