@@ -21,12 +21,13 @@ public final class BenchmarkMain implements Callable<Integer> {
     CPU,
     LEDGER,
     VERDICT,
+    ROUNDS,
     NIGHT
   }
 
   @Parameters(
       paramLabel = "SUITE",
-      description = "trial (lossmeter alone), cpu, ledger, verdict or night.")
+      description = "trial (lossmeter alone), cpu, ledger, verdict, rounds or night.")
   private List<Suite> suites = List.of(Suite.CPU, Suite.LEDGER, Suite.VERDICT);
 
   @Option(names = "--rounds", description = "Runs of each measurement.")
@@ -51,6 +52,7 @@ public final class BenchmarkMain implements Callable<Integer> {
           case CPU -> CpuSuite.runRound(options, figures);
           case LEDGER -> LedgerSuite.runRound(options, figures);
           case NIGHT -> NightSuite.runRound(options, figures);
+          case ROUNDS -> RoundsSuite.runRound(options, figures);
           case VERDICT -> VerdictSuite.runRound(options, figures);
         }
       }

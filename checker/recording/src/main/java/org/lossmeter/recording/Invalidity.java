@@ -1,4 +1,5 @@
 package org.lossmeter.recording;
+import io.soabase.recordbuilder.core.RecordBuilder;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -15,22 +16,20 @@ import org.lossmeter.common.SnakeCaseLabeled;
  * @param cause null without positive evidence that the harness stopped the attempt; a timeout is no
  *     such evidence
  * @param beforeFault true only if it is known that no fault step began
- * @param roundLoss in format 2, the loss that the controller had published for finished rounds
- * @param roundFindings what the controller had published, if it committed no recording
+ * @param afterFinalRead whether the recording has a final read, which no controller committed
  * @param firstDisturbedRound the first round that was read after a machine failed, if known
  * @param disturbedRounds the rounds that were read although a machine had failed in them
  */
+@RecordBuilder
 public record Invalidity(
     Reason reason,
     String detail,
     @Nullable Cause cause,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault,
-    @Nullable LossBounds roundLoss,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<RoundFindings> roundFindings,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean afterFinalRead,
     @Nullable Integer firstDisturbedRound,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Integer> disturbedRounds) {
+        List<Integer> disturbedRounds) implements InvalidityBuilder.With {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause implements SnakeCaseLabeled {
     /** The coordinator was cancelled or exited. */
@@ -51,7 +50,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, null, List.of(), null, List.of());
+    this(reason, detail, null, false, false, null, List.of());
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */
@@ -67,28 +66,6 @@ public record Invalidity(
                 seal.quorumTimeoutMillis()));
   }
 
-  public Invalidity withCause(Cause newCause) {
-    return new Invalidity(
-        reason,
-        detail,
-        newCause,
-        beforeFault,
-        roundLoss,
-        roundFindings,
-        firstDisturbedRound,
-        disturbedRounds);
-  }
-
-  public Invalidity withFirstDisturbedRound(int number) {
-    return new Invalidity(
-        reason, detail, cause, beforeFault, roundLoss, roundFindings, number, disturbedRounds);
-  }
-
-  public Invalidity withDisturbedRounds(List<Integer> numbers) {
-    return new Invalidity(
-        reason, detail, cause, beforeFault, roundLoss, roundFindings, firstDisturbedRound, numbers);
-  }
-
   /** Returns whether a machine that round {@code number} needed is known to have failed. */
   public boolean hasDisturbedRound(int number) {
     return disturbedRounds.contains(number)
@@ -96,38 +73,6 @@ public record Invalidity(
   }
 
   public Invalidity markBeforeFault() {
-    return new Invalidity(
-        reason,
-        detail,
-        cause,
-        true,
-        roundLoss,
-        roundFindings,
-        firstDisturbedRound,
-        disturbedRounds);
-  }
-
-  public Invalidity withRoundLoss(LossBounds newRoundLoss) {
-    return new Invalidity(
-        reason,
-        detail,
-        cause,
-        beforeFault,
-        newRoundLoss,
-        roundFindings,
-        firstDisturbedRound,
-        disturbedRounds);
-  }
-
-  public Invalidity withRoundFindings(List<RoundFindings> newFindings) {
-    return new Invalidity(
-        reason,
-        detail,
-        cause,
-        beforeFault,
-        roundLoss,
-        newFindings,
-        firstDisturbedRound,
-        disturbedRounds);
+    return withBeforeFault(true);
   }
 }

@@ -1,4 +1,5 @@
 package org.lossmeter.recording;
+import java.util.regex.Pattern;
 
 import org.lossmeter.common.fact.ReferenceStep;
 
@@ -17,6 +18,8 @@ public record Marker(int clientId, String step, long before, long after) {
   /** Marks the start of the interval before a fault in which the load must be acknowledged. */
   public static final String WINDOW_STEP = "lossmeter:window";
 
+  private static final Pattern ROUND_PREFIX = Pattern.compile("^round-[0-9]+/");
+
   /** Returns the marker name of {@code step} in the round {@code roundNumber}, counted from 1. */
   public static String qualifyStep(int roundNumber, String step) {
     return roundNumber == 1 ? step : "round-" + roundNumber + "/" + step;
@@ -32,6 +35,12 @@ public record Marker(int clientId, String step, long before, long after) {
   /** Returns the name of a read and of its cut marker. {@code index} is unique in the round. */
   public static String formatReadName(int roundNumber, int index) {
     return qualifyStep(roundNumber, "lossmeter:read-" + index);
+  }
+
+  /** Returns this marker with the name that its step has in the round {@code roundNumber}. */
+  public Marker moveToRound(int roundNumber) {
+    String unqualified = ROUND_PREFIX.matcher(step).replaceFirst("");
+    return new Marker(clientId, qualifyStep(roundNumber, unqualified), before, after);
   }
 
   public Marker {

@@ -114,6 +114,21 @@ public final class Outcomes {
             acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).addAll(identities));
   }
 
+  /**
+   * Copies those outcomes of {@code other} whose writes have none yet. If they follow the recorded
+   * ones, the cost depends only on {@code other}.
+   */
+  public void appendNewWrites(Outcomes other) {
+    Outcomes added = other.selectWrites(other.issued.subtract(issued));
+    issued.addRanges(added.issued);
+    added.groups.forEach(
+        (group, identities) ->
+            groups.computeIfAbsent(group, unused -> new IdentitySet()).addRanges(identities));
+    added.acksByOrigin.forEach(
+        (origin, identities) ->
+            acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).addRanges(identities));
+  }
+
   /** Returns a copy that holds only the writes of {@code selection}. */
   public Outcomes selectWrites(IdentitySet selection) {
     Outcomes selected = new Outcomes();

@@ -69,7 +69,7 @@ public final class RecordingWriter {
     return Sha256.computeHex(checksums.getBytes(UTF_8));
   }
 
-  private static SortedMap<String, StreamedContent> encodeFiles(Recording recording) {
+  static SortedMap<String, StreamedContent> encodeFiles(Recording recording) {
     SortedMap<String, StreamedContent> files = new TreeMap<>();
 
     files.put(Manifest.EVENTS, RecordingTables.encodeEvents(recording.events()));

@@ -57,6 +57,11 @@ public record TrialRecord(
         .map(text -> Durations.parse(text).toMillis());
   }
 
+  /** Returns whether a controller recorded the sealed ledger, and could not read the primary. */
+  public boolean hasFailedFinalRead() {
+    return invalidity != null && seal != null && !invalidity.afterFinalRead();
+  }
+
   public int countPlannedRounds() {
     return settings.at("/fault/count").asInt(1);
   }

@@ -11,6 +11,8 @@ public enum ReasonDetail {
   NODE_UNREADABLE(Reason.ANOMALY, "%s did not start on its own files: %s"),
   OLDER_ROWS_UNVERIFIED(
       Reason.UNREAD_PRIMARY, "%s was not shown to have the rows of the earlier rounds"),
+  NO_PRIMARY_AT_DEADLINE(Reason.NO_PRIMARY, "there was no primary after failover.deadline"),
+  PRIMARIES_AT_DEADLINE(Reason.MULTIPLE_PRIMARIES, "the primaries after failover.deadline were %s"),
   NO_FAULT_EVIDENCE(Reason.FAULT_MISSED, "the recording has no fault evidence"),
   NO_STEP(Reason.FAULT_MISSED, "no fault step was injected"),
   STEP_WITHOUT_EFFECT(Reason.FAULT_MISSED, "step '%s' had no effect (%s)"),

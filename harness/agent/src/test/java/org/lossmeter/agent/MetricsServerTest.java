@@ -1,4 +1,6 @@
 package org.lossmeter.agent;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.rules.history.SyntheticHistory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.Phase;
-import org.lossmeter.recording.LossBounds;
-import org.lossmeter.recording.RoundFindings;
 
 class MetricsServerTest extends AgentFixture {
   @Test
@@ -22,11 +22,11 @@ class MetricsServerTest extends AgentFixture {
     api.publishProgress(
             ATTEMPT_ID, new AttemptProgress(Phase.LOAD, 0, 0, 0, 0, "", null, null, null, 2, false))
         .join();
-    api.recordRoundFindings(
-            ATTEMPT_ID,
-            new RoundFindings(
-                1, true, 20, 20, 0, 2, new LossBounds(7, 9), List.of(), List.of(), List.of()))
-        .join();
+    SyntheticHistory history = new SyntheticHistory();
+    for (HistorySegment segment : List.of(history.closeRound(7), history.closeRound(2))) {
+      api.storeSegmentChunk(ATTEMPT_ID, segment.id(), 0, SyntheticHistory.encodeSegment(segment))
+          .join();
+    }
 
     try (MetricsServer metrics = new MetricsServer(server, new Endpoint("127.0.0.1", 0))) {
       URI address = URI.create("http://127.0.0.1:" + metrics.getPort() + "/metrics");
@@ -35,7 +35,8 @@ class MetricsServerTest extends AgentFixture {
           .contains(
               "# TYPE lossmeter_process_cpu_seconds_total counter",
               "# TYPE lossmeter_process_running gauge",
-              "lossmeter_writes_lost_total{attempt=\"" + ATTEMPT_ID + "\"} 7.0",
+              "lossmeter_writes_lost_total{attempt=\"" + ATTEMPT_ID + "\"} 9.0",
+              "lossmeter_rounds_read_total{attempt=\"" + ATTEMPT_ID + "\"} 2.0",
               "lossmeter_writes_possibly_lost_total{attempt=\"" + ATTEMPT_ID + "\"} 9.0",
               "lossmeter_process_running{attempt=\""
                   + ATTEMPT_ID

@@ -1,4 +1,5 @@
 package org.lossmeter.control;
+import org.lossmeter.recording.history.SegmentId;
 
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,6 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
@@ -117,11 +117,16 @@ public interface AgentApi {
    */
   CompletableFuture<Void> recordFaultStart(String attemptId);
 
-  /** Durably stores {@code findings}, which outlast the attempt's ledger. */
-  CompletableFuture<Void> recordRoundFindings(String attemptId, RoundFindings findings);
+  /**
+   * Stores a part of a segment's archive. The last part is shorter than {@link
+   * FileTransfer#CHUNK_BYTES}, and makes the segment durable. Returns the number of consecutive
+   * rounds from the first on whose closed segments the agent has.
+   */
+  CompletableFuture<Integer> storeSegmentChunk(
+      String attemptId, SegmentId id, long offset, byte[] chunk);
 
-  /** Returns what {@link #recordRoundFindings} stored, from the version {@code firstIndex} on. */
-  CompletableFuture<List<RoundFindings>> listRoundFindings(String attemptId, int firstIndex);
+  /** Returns the segments of {@link FileArea#SEGMENTS} in ascending order. */
+  CompletableFuture<List<SegmentId>> listSegments(String attemptId);
 
   /**
    * Applies the local part of {@code step}, and reverts it after the step's duration, if it has

@@ -1,4 +1,5 @@
 package org.lossmeter.control;
+import org.lossmeter.recording.history.SegmentId;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -103,6 +104,30 @@ public final class AgentClient implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** Uploads and closes the {@code archive} of a segment. See {@link AgentApi#storeSegmentChunk}. */
+  public CompletableFuture<Integer> storeSegment(
+      String attemptId, SegmentId id, InputStream archive) {
+    return BlockingTasks.callAsync(
+        () -> {
+          try (archive) {
+            for (long offset = 0; true; offset += FileTransfer.CHUNK_BYTES) {
+              byte[] chunk = archive.readNBytes(FileTransfer.CHUNK_BYTES);
+              int closedRoundCount =
+                  awaitReply(transferClient.getProxy().storeSegmentChunk(attemptId, id, offset, chunk));
+              if (chunk.length < FileTransfer.CHUNK_BYTES) {
+                return closedRoundCount;
+              }
+            }
+          }
+        });
+  }
+
+  /** Downloads the archive of a segment to {@code file}. */
+  public CompletableFuture<Void> fetchSegment(String attemptId, SegmentId id, Path file) {
+    return BlockingTasks.runAsync(
+        () -> downloadFile(attemptId, FileArea.SEGMENTS, id.formatFileName(), file));
   }
 
   /** Downloads the committed recording, verifies it and makes it durable. */

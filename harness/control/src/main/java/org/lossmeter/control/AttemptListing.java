@@ -10,5 +10,5 @@ public record AttemptListing(
     @Nullable AttemptPlan plan,
     boolean active,
     @Nullable String committedDigest,
-    boolean hasRoundFinding,
+    boolean hasSegments,
     @Nullable Invalidity abort) {}

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param progress null except on the controller's agent
  * @param agentCpuNanos the CPU time of the agent's whole process
  * @param faultBegan whether a controller has called {@link AgentApi#recordFaultStart} here
- * @param roundFindingsCount the number of versions that {@link AgentApi#listRoundFindings} has
+ * @param segmentCount the size of {@link AgentApi#listSegments}
  */
 public record AttemptStatus(
     boolean active,
@@ -22,4 +22,4 @@ public record AttemptStatus(
     long agentPeakResidentBytes,
     boolean faultBegan,
     List<ProcessFailure> failures,
-    int roundFindingsCount) {}
+    int segmentCount) {}

@@ -4,5 +4,6 @@ package org.lossmeter.control;
 public enum FileArea {
   LOGS,
   RECORDING,
-  ROWS
+  ROWS,
+  SEGMENTS
 }

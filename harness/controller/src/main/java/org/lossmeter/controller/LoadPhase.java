@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.agents.ProcessReport;
-import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
@@ -17,15 +16,10 @@ import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.controller.round.RoundSequence;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.LoadObservation;
-import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
-import org.lossmeter.rules.trial.EarlyEndRules;
-import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
@@ -69,7 +63,7 @@ final class LoadPhase {
     this.metrics = metrics;
     this.loadStart = new LoadStart(context);
     this.harnessFaults = new HarnessFaults(context);
-    this.rounds = new RoundSequence(context, recording, setup.primary(), harnessFaults);
+    this.rounds = new RoundSequence(context, recording, setup, harnessFaults);
   }
 
   /**
@@ -138,7 +132,7 @@ final class LoadPhase {
     if (recovered.isPresent()) {
       context.clock().startAt(elapsedMillis);
       startMonitor.run();
-      return CompletableFuture.completedFuture(recovered.get());
+      return publishEnd(recovered.get());
     }
     return loadStart
         .startLoad(
@@ -179,49 +173,30 @@ final class LoadPhase {
                   .awaitSteps()
                   .thenApply(steps -> new Report(end, steps, context.clock().getMillis()));
             })
-        .thenCompose(report -> publishFailure(report).thenApply(unused -> report));
+        .thenCompose(this::publishEnd);
   }
 
-  /** Leaves a failure that ended the rounds with the agents, where it outlasts the ledger. */
-  private CompletableFuture<?> publishFailure(Report report) {
-    RoundsFailure failure = report.end().failure();
-    if (failure == null) {
-      return Futures.createCompleted();
+  /**
+   * Leaves a failure that ended the rounds with the agents, where it outlasts the ledger. A
+   * successor also publishes any other end, because it has observed more than its predecessor did.
+   */
+  private CompletableFuture<Report> publishEnd(Report report) {
+    if (report.end().failure() != null) {
+      return publishFailure(report).thenApply(unused -> report);
     }
+    return context.log().getRecoveredMillis() > 0 && rounds.hasFaultBegun()
+        ? rounds.publishEnd(report.end()).thenApply(unused -> report)
+        : CompletableFuture.completedFuture(report);
+  }
+
+  private CompletableFuture<?> publishFailure(Report report) {
     publishingFailure = true;
     return context
         .processWatch()
         .awaitRepliesOrLosses()
-        .thenApply(unused -> assessFailure(report, failure))
-        .thenCompose(
-            findings ->
-                findings.hasFinding()
-                    ? CompletableFuture.allOf(context.agents().recordRoundFindings(findings))
-                    : Futures.createCompleted())
+        .thenCompose(unused -> rounds.publishEnd(report.end()))
         .thenRun(() -> publishingFailure = false)
         .thenRun(() -> processListener.accept(context.processWatch().getReport()));
-  }
-
-  private RoundFindings assessFailure(Report report, RoundsFailure failure) {
-    TrialSettings settings = context.plan().settings();
-    Observations observed =
-        new Observations(
-            context.monitor().listObservations(),
-            rounds.listRounds(report.end()).stream().map(RoundReport::observation).toList(),
-            report.harnessSteps(),
-            context.processWatch().listFaults(),
-            List.of(),
-            List.of(),
-            false,
-            LoadObservation.ZERO,
-            report.end().earlyEnd());
-    HarnessFailureRules harness =
-        HarnessFailureRules.ofRunningAttempt(
-            settings.createProcessGraph(),
-            observed.unplannedFaults(),
-            observed.rounds(),
-            settings.mayFailMachines());
-    return new EarlyEndRules(observed, harness, failure).assessFailure();
   }
 
   private CompletableFuture<Void> awaitLoadEnd() {

@@ -163,6 +163,9 @@ public final class TrialController {
     if (failure instanceof SupersededException superseded) {
       throw superseded;
     }
+    if (failure instanceof AttemptAbortedException aborted) {
+      return CompletableFuture.completedFuture(aborted.invalidity);
+    }
     ports.progress().reportFailure(failure);
     String detail = Failures.describeFailure(failure);
     if (failure instanceof MajorityLostException) {

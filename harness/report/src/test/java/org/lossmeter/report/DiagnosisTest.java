@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties;
-import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Recording;
@@ -606,7 +605,7 @@ class DiagnosisTest {
     outcomes.add(1, 1, 5, Outcome.ACKNOWLEDGED, OLD);
     return TrialAnalyzer.analyze(
         new Recording(
-            EvidenceSummaries.addObservations(trial, observations),
+            trial.withObservations(observations),
             events,
             outcomes,
             List.of(),

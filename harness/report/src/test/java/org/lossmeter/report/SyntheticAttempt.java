@@ -1,4 +1,7 @@
 package org.lossmeter.report;
+import org.lossmeter.rules.history.UncommittedHistory;
+import org.lossmeter.rules.history.SyntheticHistory;
+import org.lossmeter.rules.history.SegmentList;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,13 +9,11 @@ import java.util.Map;
 import java.util.Random;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
-import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LoadEvidence;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -94,6 +95,11 @@ enum SyntheticAttempt {
     outcomes.add(
         1, 540_001, 540_007, this == UNCOVERED ? Outcome.UNCOVERED : Outcome.UNANSWERED, "");
     TrialRecord trial = createTrialRecord(attemptId, buildVersion, settings, labels);
+    if (this == AGENT_LOST_AFTER_LOSS) {
+      SegmentList segments = new SegmentList();
+      segments.addSegment(new SyntheticHistory(settings).closeRound(7));
+      return UncommittedHistory.createRecording(trial, List.of(), segments);
+    }
     if (settings.fault().count() > 1
         && trial.invalidity() == null
         && this != DEGRADED_BEFORE_FAULT) {
@@ -102,8 +108,7 @@ enum SyntheticAttempt {
     return new Recording(
         trial.invalidity() != null
             ? trial
-            : EvidenceSummaries.addObservations(
-                trial, SyntheticObservations.createObservations(this, server)),
+            : trial.withObservations(SyntheticObservations.createObservations(this, server)),
         List.of(
             SyntheticRounds.createEvent(EventKinds.ACKS_STARTED, "database-1", 0),
             SyntheticRounds.createEvent(
@@ -131,7 +136,7 @@ enum SyntheticAttempt {
       case SETUP_FAILED -> failure.markBeforeFault();
       case INTERRUPTED, AGENT_LOST -> failure.withCause(Invalidity.Cause.valueOf(name()));
       case AGENT_LOST_AFTER_LOSS ->
-          failure.withCause(Invalidity.Cause.AGENT_LOST).withRoundLoss(new LossBounds(7, 7));
+          failure.withCause(Invalidity.Cause.AGENT_LOST);
       case TIMED_OUT -> failure;
       default -> null;
     };

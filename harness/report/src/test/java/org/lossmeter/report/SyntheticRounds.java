@@ -9,7 +9,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -81,7 +80,7 @@ final class SyntheticRounds {
             createLoad(1000L * ROUND_SECONDS * rounds.size()),
             null);
     return new Recording(
-            EvidenceSummaries.addObservations(trial, observations),
+            trial.withObservations(observations),
             events,
             outcomes,
             markers,

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -98,7 +97,7 @@ class TrialReportTest {
     TrialResult result =
         TrialAnalyzer.analyze(
             new Recording(
-                EvidenceSummaries.addObservations(clean.trial(), observations),
+                clean.trial().withObservations(observations),
                 clean.events(),
                 clean.outcomes(),
                 clean.markers(),
@@ -127,7 +126,7 @@ class TrialReportTest {
     for (String report :
         renderReports(
             new Recording(
-                EvidenceSummaries.addObservations(clean.trial(), observations),
+                clean.trial().withObservations(observations),
                 clean.events(),
                 clean.outcomes(),
                 clean.markers(),

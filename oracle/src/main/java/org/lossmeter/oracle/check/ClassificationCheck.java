@@ -45,6 +45,15 @@ final class ClassificationCheck {
         Promise.CLASSIFICATION,
         outcomes.getOutcome("rejected").subtractSet(wire.refused),
         "rejected without an error reply");
+    if (outcomes.originsByNode != null) {
+      expectNone(Promise.CLASSIFICATION, outcomes.withTwoOrigins, "two origins");
+      outcomes.acknowledgedByNode.forEach(
+          (node, acks) ->
+              expectEqual(
+                  acks,
+                  outcomes.originsByNode.getOrDefault(node, new IdentitySet()),
+                  "origins.csv for " + node));
+    }
   }
 
   /** Compares the final read with the remaining primary's dump {@code stored}. */

@@ -1,7 +1,6 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -42,9 +41,7 @@ record FindingsCheck(List<JsonNode> versions) {
       int number, IdentitySet lost, IdentitySet primaryLoss, CheckReport report) {
     listVersions(number).stream()
         .filter(version -> version.required("finished").asBoolean())
-        .max(
-            Comparator.<JsonNode>comparingInt(version -> version.path("revision").asInt())
-                .thenComparingLong(version -> version.at("/loss_bounds/upper").asLong()))
+        .reduce((earlier, later) -> later)
         .map(version -> version.required("loss_bounds"))
         .ifPresent(
             bounds ->

@@ -1,4 +1,6 @@
 package org.lossmeter.oracle.check;
+import java.util.ArrayList;
+import java.util.HashMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -8,7 +10,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.lossmeter.oracle.OracleJson;
 
 /** Collects the files of {@code round-findings/}, which lossmeter deletes at the trial's end. */
@@ -17,16 +18,18 @@ public final class PublishedFindings {
 
   private PublishedFindings() {}
 
-  /** Blocks until the trial has a result. Returns the versions in the order of publication. */
+  /** Blocks until the trial has a result. Returns the versions of each round in order. */
   public static List<JsonNode> collectVersions(TrialFiles files)
       throws IOException, InterruptedException {
-    Map<Path, JsonNode> versions = new TreeMap<>();
+    Map<Path, JsonNode> latestByPath = new HashMap<>();
+    List<JsonNode> versions = new ArrayList<>();
     while (!files.hasFile("result.json")) {
       try (DirectoryStream<Path> paths =
           Files.newDirectoryStream(files.directory().resolve("round-findings"), "*.json")) {
         for (Path path : paths) {
-          if (!versions.containsKey(path)) {
-            versions.put(path, OracleJson.MAPPER.readTree(Files.readAllBytes(path)));
+          JsonNode version = OracleJson.MAPPER.readTree(Files.readAllBytes(path));
+          if (!version.equals(latestByPath.put(path, version))) {
+            versions.add(version);
           }
         }
       } catch (NoSuchFileException e) {
@@ -34,6 +37,6 @@ public final class PublishedFindings {
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
-    return List.copyOf(versions.values());
+    return versions;
   }
 }

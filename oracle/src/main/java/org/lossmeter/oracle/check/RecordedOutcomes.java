@@ -6,15 +6,22 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.commons.csv.CSVRecord;
 
-/** The content of a recording's outcomes.csv. */
+/** The content of a recording's outcomes.csv and origins.csv. */
 final class RecordedOutcomes {
   final IdentitySet issued = new IdentitySet();
   final IdentitySet listedTwice = new IdentitySet();
   final Map<String, IdentitySet> acknowledgedByNode = new TreeMap<>();
+  final IdentitySet withTwoOrigins = new IdentitySet();
+
+  /** The acks that origins.csv lists for each node; null before format 8. */
+  final Map<String, IdentitySet> originsByNode;
+
   private final Map<String, IdentitySet> writesByOutcome = new HashMap<>();
 
   RecordedOutcomes(TrialFiles files) throws IOException {
     files.readRecordingRows("outcomes.csv", this::addOutcome);
+    boolean hasOrigins = files.readJson("recording/trial.json").path("format_version").asInt() >= 8;
+    originsByNode = hasOrigins ? readOrigins(files) : null;
   }
 
   IdentitySet getOutcome(String outcome) {
@@ -24,6 +31,21 @@ final class RecordedOutcomes {
   /** Returns the writes that count towards the upper bound if they are absent. */
   IdentitySet findPossibleAcks() {
     return getOutcome("acknowledged").unionWith(getOutcome("uncovered"));
+  }
+
+  private Map<String, IdentitySet> readOrigins(TrialFiles files) throws IOException {
+    Map<String, IdentitySet> acksByNode = new TreeMap<>();
+    if (files.hasFile("recording/origins.csv")) {
+      files.readRecordingRows(
+          "origins.csv",
+          row -> {
+            if (!TrialFiles.addRow(
+                acksByNode.computeIfAbsent(row.get("node"), unused -> new IdentitySet()), row)) {
+              TrialFiles.addRow(withTwoOrigins, row);
+            }
+          });
+    }
+    return acksByNode;
   }
 
   private void addOutcome(CSVRecord row) {

@@ -71,7 +71,11 @@ public final class Manifest {
 
   /** Returns the manifest line of one file. */
   public static String formatLine(Path file) throws IOException {
-    return Sha256.computeHex(file) + "  " + file.getFileName() + "\n";
+    return formatLine(Sha256.computeHex(file), file.getFileName().toString());
+  }
+
+  public static String formatLine(String digest, String fileName) {
+    return digest + "  " + fileName + "\n";
   }
 
   /**
@@ -127,7 +131,8 @@ public final class Manifest {
    */
   public <T> T readVerified(Path directory, String fileName, Function<InputStream, T> decoder)
       throws IOException {
-    if (directory.resolve(fileName).toFile().length() > MAX_BUFFERED_BYTES) {
+    Path file = directory.resolve(fileName);
+    if (Files.exists(file) && Files.size(file) > MAX_BUFFERED_BYTES) {
       streamFile(directory, fileName, input -> fileName);
       return streamFile(directory, fileName, decoder);
     }

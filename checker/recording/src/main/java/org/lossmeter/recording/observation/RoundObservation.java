@@ -36,8 +36,6 @@ import org.lossmeter.recording.history.RoundSamples;
  * @param deliveryMillis the time from the marker of each delayed injection until the machines of
  *     the primary and the targets responded, by the step's name. After the first injection, it
  *     includes the part of the pause before the marker
- * @param primariesVerified whether the rules verified every primary but {@code unverifiedPrimaries}
- *     when the round ended; the workers' events behind that may have been lost since
  * @param harness null in format 3, and if the fault or its load window is incomplete
  * @param samples a stored recording holds them in a table of their own
  */
@@ -57,9 +55,6 @@ public record RoundObservation(
         List<RestoreObservation> restore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Long> deliveryMillis,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean primariesVerified,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<UnverifiedPrimary> unverifiedPrimaries,
     @Nullable HarnessObservation harness,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoSamples.class)
         RoundSamples samples)
@@ -85,7 +80,6 @@ public record RoundObservation(
     samples = Objects.requireNonNullElse(samples, RoundSamples.NONE);
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
-    unverifiedPrimaries = List.copyOf(unverifiedPrimaries);
     deliveryMillis = Collections.unmodifiableMap(new TreeMap<>(deliveryMillis));
     intermediateReads = List.copyOf(intermediateReads);
   }
@@ -113,8 +107,6 @@ public record RoundObservation(
         null,
         List.of(),
         Map.of(),
-        false,
-        List.of(),
         null,
         RoundSamples.NONE);
   }

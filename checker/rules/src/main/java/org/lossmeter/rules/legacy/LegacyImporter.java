@@ -80,7 +80,7 @@ public final class LegacyImporter {
   }
 
   /** Returns the loss that a coordinator of format 2 kept of an attempt that it did not finish. */
-  public static Optional<LossBounds> readUnrecordedLoss(Path attemptDirectory) throws IOException {
+  private static Optional<LossBounds> readUnrecordedLoss(Path attemptDirectory) throws IOException {
     Path file = attemptDirectory.resolve("round-loss.json");
     return Files.exists(file)
         ? Optional.of(Json.fromBytes(Files.readAllBytes(file), LossBounds.class))
@@ -105,6 +105,12 @@ public final class LegacyImporter {
         roundLoss
             .map(loss -> result.withRoundLoss(loss.mergeMaximum(result.roundLoss())))
             .orElse(result));
+  }
+
+  /** Returns whether {@link #importUnfinishedAttempt} has a result. */
+  public static boolean hasUnfinishedFindings(Path attemptDirectory) throws IOException {
+    return !LegacyFindings.readFindings(attemptDirectory.resolve("round-findings")).isEmpty()
+        || readUnrecordedLoss(attemptDirectory).isPresent();
   }
 
   public LegacyRecount getRecount() {

@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -31,14 +30,6 @@ public record EarlyEndRules(
       return RoundsFailure.Kind.NO_SINGLE_PRIMARY;
     }
     return scanStarted ? RoundsFailure.Kind.READ : RoundsFailure.Kind.CHECKPOINT;
-  }
-
-  /** Returns what the failure adds to the findings of the last round. */
-  public RoundFindings assessFailure() {
-    int number = observed.rounds().size();
-    Reasons reasons = new Reasons();
-    checkFailure(reasons);
-    return reasons.toFindings(number, observed.getRound(number).read() != null);
   }
 
   void checkFailure(Reasons reasons) {

@@ -2,9 +2,7 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 
 /** Gives the reason for each way in which an attempt can end without counts. */
 public final class InvalidityRules {
@@ -41,22 +39,6 @@ public final class InvalidityRules {
 
   public static Invalidity describeFailedRead(String detail) {
     return new Invalidity(Reason.FINAL_READ_FAILED, detail);
-  }
-
-  /** Returns the finding of round {@code number} whose deadline passed without a single primary. */
-  public static RoundFindings describeMissedFailover(int number, List<String> primaries) {
-    Reason reason = describeUnreadableCluster(primaries, List.of()).reason();
-    return new RoundFindings(
-        number,
-        false,
-        0,
-        0,
-        0,
-        0,
-        LossBounds.ZERO,
-        List.of(reason),
-        List.of("the primaries after failover.deadline were " + primaries),
-        List.of());
   }
 
   public static Invalidity describeUnreachableSuccessors(

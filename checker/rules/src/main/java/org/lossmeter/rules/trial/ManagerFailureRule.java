@@ -23,7 +23,7 @@ import org.lossmeter.result.Reasons;
  * Keeps a failure of the built-in manager's own commands from being charged or credited to the
  * database.
  */
-public final class ManagerFailureRule {
+final class ManagerFailureRule {
   private static final Set<String> KINDS =
       Set.of(EventKinds.PROMOTION, EventKinds.PROCESS_EXIT, EventKinds.COMMAND_FAILED);
 
@@ -34,7 +34,7 @@ public final class ManagerFailureRule {
    * failed twice on one server process, which has therefore answered in between. The result has no
    * cause, so no rerun replaces the attempt.
    */
-  public static Invalidity attributeFailure(Invalidity failure, List<Event> events) {
+  static Invalidity attributeFailure(Invalidity failure, List<Event> events) {
     if (failure.reason() != Reason.NO_PRIMARY) {
       return failure;
     }

@@ -24,18 +24,20 @@ import org.lossmeter.result.WriteClass;
 public final class Reconciler {
   private Reconciler() {}
 
-  public static TrialResult reconcile(Recording recording) {
+  public static TrialResult reconcile(Recording stored) {
+    Recording recording = stored.withTrial(TrialConclusions.deriveTrial(stored));
     Invalidity invalidity = VerdictRules.findInvalidity(recording.trial()).orElse(null);
     if (invalidity != null) {
-      List<RoundFindings> findings = new ArrayList<>(invalidity.roundFindings());
-      findings.addAll(listRoundFindings(recording));
-      return TrialResult.createInvalid(
-          invalidity, recording.trial(), RoundFindings.mergeByRound(findings));
+      Recording judged =
+          invalidity.afterFinalRead()
+              ? recording.withTrial(recording.trial().withInvalidity(null))
+              : recording;
+      return TrialResult.createInvalid(invalidity, recording.trial(), listRoundFindings(judged));
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
     AnomalyFinder finder = new AnomalyFinder(rounds, classes);
-    UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes);
+    UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes, /* olderAckCount= */ 0);
     List<Round> results = decideRounds(rounds, classes, finder, unverified);
     Reasons reasons = Reasons.mergeRounds(results);
     String earlyEnd = rounds.observations.earlyEnd();
@@ -55,38 +57,40 @@ public final class Reconciler {
         recording, verdict, reasons, total, bounds, results, found, lost, clients);
   }
 
-  /** Returns what each round with a read under load found in a running or invalid attempt. */
+  /** Returns what the rounds of a running or invalid attempt found. */
   public static List<RoundFindings> listRoundFindings(Recording recording) {
     Rounds rounds = new Rounds(recording);
-    Classification classes = new Classification(rounds);
-    List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
-    int maxRangeCount = TrialResult.MAX_LISTED_RANGES / recording.trial().countPlannedRounds();
-    return decideRounds(
-            rounds,
-            classes,
-            new AnomalyFinder(rounds, classes),
-            new UnverifiedAcks(rounds, classes))
-        .stream()
-        .map(
-            round ->
-                round.toFindings(
-                    rounds.isFinished(round.number()),
-                    lost.get(round.number() - 1).streamRanges().limit(maxRangeCount).toList()))
-        .toList();
+    return listRoundFindings(rounds, new Classification(rounds), /* olderAckCount= */ 0);
   }
 
-  /**
-   * Returns the last findings of a valid recording's rounds that lost an ack, or have it only in
-   * the log.
-   */
-  public static List<RoundFindings> listFinalLosses(Recording recording) {
-    if (VerdictRules.findInvalidity(recording.trial()).isPresent()) {
-      return List.of();
+  static List<RoundFindings> listRoundFindings(
+      Rounds rounds, Classification classes, long olderAckCount) {
+    List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
+    int maxRangeCount =
+        TrialResult.MAX_LISTED_RANGES / rounds.recording.trial().countPlannedRounds();
+    UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes, olderAckCount);
+    List<RoundFindings> findings = new ArrayList<>();
+    for (Round round : decideRounds(rounds, classes, new AnomalyFinder(rounds, classes), unverified)) {
+      findings.add(
+          round.toFindings(
+              rounds.isFinished(round.number()),
+              lost.get(round.number() - 1).streamRanges().limit(maxRangeCount).toList()));
     }
-    return listRoundFindings(recording).stream()
-        .filter(round -> round.lossBounds().lower() > 0 || round.acknowledgedLogOnly() > 0)
-        .map(round -> round.withRevision(RoundFindings.FINAL_REVISION))
-        .toList();
+    int lastNumber = rounds.recordedRoundCount;
+    if (lastNumber > 0 && findings.stream().noneMatch(round -> round.number() == lastNumber)) {
+      Reasons reasons = new Reasons();
+      checkLastRound(rounds, reasons);
+      if (!reasons.listReasons().isEmpty()) {
+        findings.add(reasons.toFindings(lastNumber, /* finished= */ false));
+      }
+    }
+    return findings;
+  }
+
+  /** These rules need no read. */
+  private static void checkLastRound(Rounds rounds, Reasons reasons) {
+    EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
+    MissedFailoverRule.checkLastRound(rounds, reasons);
   }
 
   private static List<Round> decideRounds(
@@ -106,7 +110,7 @@ public final class Reconciler {
       unverified.checkRound(number, observed.read() != null || rounds.hasFinalRead(), reasons);
       rounds.checkOlderRows(number, reasons);
       if (number == rounds.recordedRoundCount) {
-        EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
+        checkLastRound(rounds, reasons);
       }
       if (rounds.hasFinalRead()) {
         rules.checkEvidence(reasons);

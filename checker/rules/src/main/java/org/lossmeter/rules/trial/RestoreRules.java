@@ -2,7 +2,6 @@ package org.lossmeter.rules.trial;
 
 import java.util.List;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -12,13 +11,6 @@ import org.lossmeter.result.Reasons;
 /** Decides whether the damage that a restore found is the database's own. */
 public final class RestoreRules {
   private RestoreRules() {}
-
-  /** Returns what the restore after round {@code number} adds to the findings of its reads. */
-  public static RoundFindings assessRestore(int number, RoundObservation round) {
-    Reasons reasons = new Reasons();
-    checkRestore(round, reasons);
-    return reasons.toFindings(number, /* finished= */ true);
-  }
 
   static void checkRestore(RoundObservation round, Reasons reasons) {
     for (RestoreObservation damage : listUnexplainedDamage(round)) {

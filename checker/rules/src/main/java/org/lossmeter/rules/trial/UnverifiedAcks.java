@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
-import org.lossmeter.recording.observation.UnverifiedPrimary;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 import org.lossmeter.result.WriteClass;
@@ -25,16 +24,20 @@ final class UnverifiedAcks {
           ReasonDetail.POSSIBLE_REELECTION,
           ReasonDetail.POSSIBLE_RESTART);
 
-  private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {
-    long countWrites() {
-      return Math.min(writes.getCardinality(), primary.maxLackedCount());
-    }
-  }
+  private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {}
 
   private final List<Entry> entries = new ArrayList<>();
   private final IdentitySet present;
+  private final long olderAckCount;
+  private final IdentitySet firstRoundWrites;
 
-  UnverifiedAcks(Rounds rounds, Classification classes) {
+  /** {@code olderAckCount} present acks precede the first of {@code rounds}; see {@link RoundWindow}. */
+  UnverifiedAcks(Rounds rounds, Classification classes, long olderAckCount) {
+    this.olderAckCount = olderAckCount;
+    firstRoundWrites =
+        olderAckCount == 0
+            ? new IdentitySet()
+            : rounds.splitBySendingRound(rounds.recording.outcomes().getIssued()).get(0);
     present = classes.getIdentities(WriteClass.PRESENT);
     IdentitySet uncovered = classes.getIdentities(Outcome.UNCOVERED);
     IdentitySet possibleAcks = classes.getIdentities(Outcome.ACKNOWLEDGED).union(uncovered);
@@ -42,9 +45,12 @@ final class UnverifiedAcks {
     List<IdentitySet> absentByRound = rounds.splitBySendingRound(possibleAcks.subtract(present));
     List<IdentitySet> countedByRound = rounds.splitByRound(possibleAcks.subtract(present));
     List<IdentitySet> sentByRound = null;
+    IdentitySet counted = new IdentitySet();
+    int countedRoundCount = 0;
     for (int number : rounds.listReadRounds()) {
       IdentitySet absent = absentByRound.get(number - 1);
-      IdentitySet counted = IdentitySet.unionAll(countedByRound.subList(0, number));
+      countedByRound.subList(countedRoundCount, number).forEach(counted::addRanges);
+      countedRoundCount = number;
       IdentitySet undecided = new IdentitySet();
       for (Rounds.Read read : rounds.reads) {
         if (read.round() == number) {
@@ -55,7 +61,7 @@ final class UnverifiedAcks {
         }
       }
       PrimaryRules rules =
-          new PrimaryRules(rounds, number, absent.union(undecided), counted.union(undecided));
+          new PrimaryRules(rounds, number, absent.union(undecided), undecided.isEmpty() ? counted : counted.union(undecided));
 
       for (PrimaryRules.Unverified primary : rules.listUnverified()) {
         if (sentByRound == null) {
@@ -75,19 +81,11 @@ final class UnverifiedAcks {
     }
   }
 
-  /**
-   * A published reason is permanent, so a provisional one waits until its round has {@code ended}.
-   */
+  /** A provisional reason waits until its round has {@code ended}. */
   void checkRound(int number, boolean ended, Reasons reasons) {
     listEntries(number).stream()
         .filter(entry -> ended || !PROVISIONAL_DEFICIENCIES.contains(entry.primary().deficiency()))
         .forEach(entry -> reasons.add(entry.primary().deficiency(), entry.primary().node()));
-  }
-
-  List<UnverifiedPrimary> listPrimaries(int number) {
-    return listEntries(number).stream()
-        .map(entry -> new UnverifiedPrimary(entry.primary().node(), entry.countWrites()))
-        .toList();
   }
 
   long countInRound(int number) {
@@ -107,9 +105,18 @@ final class UnverifiedAcks {
     return entries.stream().filter(entry -> entry.round() == number).toList();
   }
 
-  private static long countWrites(List<Entry> selected) {
+  private long countWrites(List<Entry> selected) {
     return Math.min(
-        IdentitySet.unionAll(selected.stream().map(Entry::writes).toList()).getCardinality(),
-        selected.stream().mapToLong(Entry::countWrites).sum());
+        countWithOlderAcks(IdentitySet.unionAll(selected.stream().map(Entry::writes).toList())),
+        selected.stream()
+            .mapToLong(
+                entry -> Math.min(countWithOlderAcks(entry.writes()), entry.primary().maxLackedCount()))
+            .sum());
+  }
+
+  /** A primary that may have lacked acks of the first round may have lacked the older ones too. */
+  private long countWithOlderAcks(IdentitySet writes) {
+    return writes.getCardinality()
+        + (writes.intersect(firstRoundWrites).isEmpty() ? 0 : olderAckCount);
   }
 }

@@ -1,4 +1,8 @@
 package org.lossmeter.rules.campaign;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.rules.history.UncommittedHistory;
+import org.lossmeter.rules.history.SyntheticHistory;
+import org.lossmeter.rules.history.SegmentList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,12 +79,19 @@ class RoundCampaignTest {
   void lossBeforeLedgerFailureSurvivesRerun(boolean recorded) {
     RoundsBuilder builder = new RoundsBuilder(ROUND_COUNT, 1);
     builder.invalidity = new Invalidity(Reason.LEDGER_MAJORITY_LOST, "");
+    SegmentList segments = new SegmentList();
     if (recorded) {
       builder.finishRound(builder.createRows(builder.injectFault()), false);
     } else {
-      builder.invalidity = builder.invalidity.withRoundLoss(new LossBounds(10, 10));
+      segments.addSegment(new SyntheticHistory(builder.build(ReadRows.empty()).trial().settings()).closeRound(10));
     }
-    addTrial(Reconciler.reconcile(builder.build(ReadRows.empty())), runRounds(0).reconcile());
+    Recording recording = builder.build(ReadRows.empty());
+    addTrial(
+        Reconciler.reconcile(
+            recorded
+                ? recording
+                : UncommittedHistory.createRecording(recording.trial(), List.of(), segments)),
+        runRounds(0).reconcile());
     assertThat(assertCampaign(Verdict.LOSS, Answer.NO).lossBounds())
         .isEqualTo(new LossBounds(10, 10));
   }

@@ -1,4 +1,5 @@
 package org.lossmeter.rules.campaign;
+import org.lossmeter.recording.Invalidity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -150,19 +151,18 @@ class SampleRulesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void invalidAttemptKeepsTheFindingsOfItsRounds(boolean stoppedByHarness) {
-    builder.invalidity =
-        (stoppedByHarness
-                ? InvalidityRules.COORDINATOR_EXIT
-                : InvalidityRules.describeHarnessError(""))
-            .withRoundFindings(
-                List.of(
-                    new RoundFindings(
-                        1, true, 9, 9, 2, 0, new LossBounds(3, 5), List.of(), List.of(), List.of()),
-                    createRound(2, 0, 0, Reason.ANOMALY).toFindings(true, List.of()),
-                    createRound(3, 1, 1, Reason.UNCOVERED_ABSENT).toFindings(true, List.of()),
-                    createRound(4, 0, 0).toFindings(true, List.of())));
-
-    AttemptEvidence evidence = AttemptRules.assessAttempt(builder.reconcile(), null);
+    AttemptEvidence evidence =
+        AttemptRules.assessAttempt(
+            createInvalidResult(
+                stoppedByHarness
+                    ? InvalidityRules.COORDINATOR_EXIT
+                    : InvalidityRules.describeHarnessError(""),
+                new RoundFindings(
+                    1, true, 9, 9, 2, 0, new LossBounds(3, 5), List.of(), List.of(), List.of()),
+                createRound(2, 0, 0, Reason.ANOMALY).toFindings(true, List.of()),
+                createRound(3, 1, 1, Reason.UNCOVERED_ABSENT).toFindings(true, List.of()),
+                createRound(4, 0, 0).toFindings(true, List.of())),
+            null);
 
     assertThat(evidence.rounds())
         .isEqualTo(
@@ -175,28 +175,14 @@ class SampleRulesTest {
   @CsvSource({"2,1,0", "3,1,1", "3,2,0"})
   void unsettledRoundOfInvalidAttemptIsUnresolvedUnlessTheMachineHadFailed(
       int firstDisturbedRound, int earlierDisturbedRound, int expectedCount) {
-    builder.invalidity =
-        InvalidityRules.describeLostAgents("")
-            .withFirstDisturbedRound(firstDisturbedRound)
-            .withDisturbedRounds(List.of(earlierDisturbedRound))
-            .withRoundFindings(
-                List.of(createRound(2, 0, 0, Reason.NOT_SETTLED).toFindings(true, List.of())));
+    TrialResult result =
+        createInvalidResult(
+            InvalidityRules.describeLostAgents("")
+                .withFirstDisturbedRound(firstDisturbedRound)
+                .withDisturbedRounds(List.of(earlierDisturbedRound)),
+            createRound(2, 0, 0, Reason.NOT_SETTLED).toFindings(true, List.of()));
 
-    assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved())
-        .isEqualTo(expectedCount);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1,1", "2,0"})
-  void missedFailoverOutlastsTheLedgerUnlessItsRoundWasRead(int readRound, int expectedCount) {
-    builder.invalidity =
-        InvalidityRules.describeMajorityLoss("")
-            .withRoundFindings(
-                List.of(
-                    InvalidityRules.describeMissedFailover(2, List.of()),
-                    createRound(readRound, 0, 0).toFindings(true, List.of())));
-
-    assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved())
+    assertThat(AttemptRules.assessAttempt(result, null).rounds().unresolved())
         .isEqualTo(expectedCount);
   }
 
@@ -216,18 +202,10 @@ class SampleRulesTest {
             List.of(Reason.NO_PRIMARY),
             List.of(""),
             List.of());
-    builder.invalidity =
-        InvalidityRules.describeHarnessError("").withRoundFindings(List.of(unfinished));
+    TrialResult result = createInvalidResult(InvalidityRules.describeHarnessError(""), unfinished);
 
-    assertThat(SampleRules.tallyFindings(3, builder.reconcile(), harnessFailed).unresolved())
+    assertThat(SampleRules.tallyFindings(3, result, harnessFailed).unresolved())
         .isEqualTo(expectedCount);
-  }
-
-  @Test
-  void possibleLossThatFormat2PublishedIsUnresolved() {
-    builder.invalidity = InvalidityRules.COORDINATOR_EXIT.withRoundLoss(new LossBounds(0, 1));
-
-    assertThat(AttemptRules.assessAttempt(builder.reconcile(), null).rounds().unresolved()).isOne();
   }
 
   @ParameterizedTest
@@ -282,5 +260,10 @@ class SampleRulesTest {
         "old",
         "new",
         Map.of());
+  }
+
+  private TrialResult createInvalidResult(Invalidity invalidity, RoundFindings... findings) {
+    builder.invalidity = invalidity;
+    return TrialResult.createInvalid(invalidity, builder.reconcile().trial(), List.of(findings));
   }
 }

@@ -125,8 +125,9 @@ class EarlyEndRulesTest {
         new UnplannedFault(
             UnplannedFault.Kind.AGENT_RESTARTED, "worker-1", "", millis, millis + 1));
 
-    RoundFindings findings =
-        EarlyEndRules.of(builder.build(builder.createRows()).trial()).orElseThrow().assessFailure();
+    builder.invalidity = InvalidityRules.UNFINISHED;
+
+    RoundFindings findings = builder.reconcile().roundFindings().get(1);
 
     assertThat(findings.number()).isEqualTo(2);
     assertThat(findings.finished()).isTrue();

@@ -110,41 +110,9 @@ class RoundFindingsTest {
   @ParameterizedTest
   @CsvSource({"MISSING_ROWS,true", "UNREADABLE,true", "REBUILT,false"})
   void onlyDamageIsAFindingOfTheRestore(RestoreObservation.Kind kind, boolean expected) {
-    RoundObservation round =
-        RoundObservation.NONE.withRestore(
-            List.of(new RestoreObservation(1, "database-1", kind, 0, "")));
-    assertThat(RestoreRules.assessRestore(1, round).hasFinding()).isEqualTo(expected);
-  }
+    builder.changeLastRound(
+        round -> round.withRestore(List.of(new RestoreObservation(1, "database-1", kind, 0, ""))));
 
-  @Test
-  void laterVersionOfARoundHidesNoFinding() {
-    RoundFindings published =
-        new RoundFindings(
-            1,
-            false,
-            30,
-            30,
-            1,
-            2,
-            new LossBounds(4, 7),
-            List.of(Reason.ANOMALY),
-            List.of("detail"),
-            List.of(new IdentityRange(1, 1, 4)));
-    assertThat(RoundFindings.mergeByRound(List.of(published, published)))
-        .containsExactly(published);
-    builder.invalidity = builder.invalidity.withRoundFindings(List.of(published));
-    assertThat(Reconciler.reconcile(builder.build(ReadRows.empty())).roundFindings())
-        .containsExactly(
-            new RoundFindings(
-                1,
-                true,
-                40,
-                40,
-                1,
-                2,
-                published.lossBounds(),
-                published.reasons(),
-                published.reasonDetails(),
-                published.lostWrites()));
+    assertThat(builder.reconcile().roundFindings().get(0).hasFinding()).isEqualTo(expected);
   }
 }

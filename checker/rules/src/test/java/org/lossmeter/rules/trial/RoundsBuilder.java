@@ -313,10 +313,7 @@ public final class RoundsBuilder {
             intermediateReads,
             null,
             List.of(),
-            Map.of(),
-            false,
-            List.of(),
-            null,
+            Map.of(), null,
             SamplesBuilder.STEADY));
     intermediateReads.clear();
     step = null;

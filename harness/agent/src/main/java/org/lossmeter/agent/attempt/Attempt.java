@@ -1,4 +1,6 @@
 package org.lossmeter.agent.attempt;
+import org.lossmeter.rules.history.RunningFindings;
+import org.lossmeter.recording.history.SegmentId;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.agent.network.NetworkBackend;
@@ -28,7 +29,6 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.Phase;
-import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
@@ -50,7 +50,7 @@ public final class Attempt {
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
-  private final RoundFindingsStore roundFindings;
+  private final RunningFindings findings = new RunningFindings();
 
   private final ChangeCounter changes = new ChangeCounter();
   private final Set<String> confirmedSteps = ConcurrentHashMap.newKeySet();
@@ -68,8 +68,6 @@ public final class Attempt {
   private volatile long contactDeadlineNanos = System.nanoTime();
   private volatile boolean retentionDecided;
   private volatile boolean stopRequested;
-  private volatile int roundFindingsCount;
-  private volatile List<RoundFindings> rounds = List.of();
 
   /**
    * What survives a restart of the agent. A process or proxy is local if its address is in {@code
@@ -85,7 +83,6 @@ public final class Attempt {
     this.attemptId = attemptId;
     this.files = files;
     this.context = context;
-    this.roundFindings = new RoundFindingsStore(resolveMarker("."));
 
     this.network = new ProxyBackend(context.options(), context.group().next());
   }
@@ -138,9 +135,6 @@ public final class Attempt {
 
   /** Takes over from an agent that died. Its database nodes stay down, as after any crash. */
   public synchronized void recoverFromDisk() throws IOException {
-    List<RoundFindings> versions = listRoundFindings(0);
-    roundFindingsCount = versions.size();
-    addRounds(versions);
     State saved = readState(files);
     state =
         new State(
@@ -273,16 +267,11 @@ public final class Attempt {
     DurableFiles.replace(resolveMarker(FAULT_MARKER), new byte[0]);
   }
 
-  public synchronized void recordRoundFindings(RoundFindings findings) throws IOException {
-    roundFindingsCount = roundFindings.addVersion(findings);
-    addRounds(List.of(findings));
-    if (findings.hasFinding()) {
-      changes.recordChange();
-    }
-  }
-
-  public List<RoundFindings> listRoundFindings(int firstIndex) throws IOException {
-    return roundFindings.listVersions(firstIndex);
+  /** See {@link org.lossmeter.control.AgentApi#storeSegmentChunk}. */
+  public synchronized int storeSegmentChunk(SegmentId id, long offset, byte[] chunk) throws IOException {
+    files.getSegments().storeChunk(id, offset, chunk);
+    changes.recordChange();
+    return files.getSegments().getIndex().countClosedRounds();
   }
 
   public synchronized void commitRecording(String checksums) throws IOException {
@@ -370,13 +359,16 @@ public final class Attempt {
         state.plan(),
         state.active(),
         files.getCommittedDigest(),
-        rounds.stream().anyMatch(RoundFindings::hasFinding),
+        countSegments() > 0,
         abort);
   }
 
-  /** Returns the findings of each round, without its lost writes. */
+  /** Has the checker judge the new segments, and returns the findings of each round. */
   public List<RoundFindings> listRounds() {
-    return rounds;
+    synchronized (findings) {
+      findings.judgeNewSegments(files.getSegments());
+      return findings.listFindings();
+    }
   }
 
   public AttemptStatus getStatus() {
@@ -392,7 +384,7 @@ public final class Attempt {
         // An unreadable directory is no evidence that the fault never began.
         !Files.notExists(resolveMarker(FAULT_MARKER)),
         current == null ? List.of() : current.listFailures(),
-        roundFindingsCount);
+        countSegments());
   }
 
   public AttemptFiles getFiles() {
@@ -430,11 +422,8 @@ public final class Attempt {
         .anyMatch(controller -> state.addresses().contains(controller.address()));
   }
 
-  private void addRounds(List<RoundFindings> versions) {
-    rounds =
-        RoundFindings.mergeByRound(
-            Stream.concat(rounds.stream(), versions.stream().map(RoundFindings::omitLostWrites))
-                .toList());
+  private int countSegments() {
+    return files.getSegments().getIndex().countIds();
   }
 
   private void selectNetwork(TrialSettings settings) {

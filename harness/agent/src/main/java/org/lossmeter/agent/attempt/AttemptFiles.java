@@ -1,4 +1,5 @@
 package org.lossmeter.agent.attempt;
+import org.lossmeter.control.SegmentStore;
 
 import java.io.File;
 import java.io.IOException;
@@ -36,11 +37,13 @@ public final class AttemptFiles {
   private static final String LOG_PATTERN = "[^/]+/[^/]+\\.(log|jsonl|csv)";
 
   private final Path directory;
+  private final SegmentStore segments;
   private volatile @Nullable String committedDigest;
 
   public AttemptFiles(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
     DurableFiles.syncParent(directory);
+    segments = new SegmentStore(directory);
     Path checksumsFile = resolveArea(FileArea.RECORDING).resolve(FileTransfer.CHECKSUMS_FILE);
     if (Files.exists(checksumsFile)) {
       // Damaged bytes give another digest, which the reader of the recording reports.
@@ -48,6 +51,10 @@ public final class AttemptFiles {
           RecordingWriter.computeDigest(
               new String(Files.readAllBytes(checksumsFile), StandardCharsets.UTF_8));
     }
+  }
+
+  public SegmentStore getSegments() {
+    return segments;
   }
 
   ProcessFiles getProcessFiles(String process) {
@@ -168,6 +175,7 @@ public final class AttemptFiles {
     return switch (area) {
       case LOGS -> directory.resolve("runtime");
       case RECORDING -> directory.resolve("recording");
+      case SEGMENTS -> directory.resolve(SegmentStore.DIRECTORY_NAME);
       case ROWS -> getDataDirectory().resolve("rows");
     };
   }

@@ -40,8 +40,12 @@ public final class AgentMetrics {
         .forEach(
             attempt -> {
               String attemptId = attempt.getListing().attemptId();
-              metrics.statuses.put(attemptId, attempt.getStatus());
-              metrics.roundsByAttempt.put(attemptId, attempt.listRounds());
+              AttemptStatus status = attempt.getStatus();
+              metrics.statuses.put(attemptId, status);
+              // Every agent of an attempt has its segments, but only the controller's reports them.
+              if (status.progress() != null) {
+                metrics.roundsByAttempt.put(attemptId, attempt.listRounds());
+              }
             });
     metrics.addFamily("active_attempts", Map.of(Labels.EMPTY, metrics.statuses.size()));
     metrics.addProgress("writes_sent_total", AttemptProgress::sent);
@@ -72,17 +76,10 @@ public final class AgentMetrics {
     addFamily(name, samples);
   }
 
-  /** Every agent of an attempt has its rounds, but only the controller's reports them. */
   private void addRounds(String name, ToLongFunction<RoundFindings> metric) {
     Map<Labels, Number> samples = new HashMap<>();
-    statuses.forEach(
-        (id, status) -> {
-          if (status.progress() != null) {
-            samples.put(
-                Labels.of("attempt", id),
-                roundsByAttempt.getOrDefault(id, List.of()).stream().mapToLong(metric).sum());
-          }
-        });
+    roundsByAttempt.forEach(
+        (id, rounds) -> samples.put(Labels.of("attempt", id), rounds.stream().mapToLong(metric).sum()));
     addFamily(name, samples);
   }
 

@@ -1,4 +1,5 @@
 package org.lossmeter.agent.service;
+import org.lossmeter.recording.history.SegmentId;
 
 import static org.lossmeter.process.BlockingTasks.callAsync;
 import static org.lossmeter.process.BlockingTasks.runAsync;
@@ -40,7 +41,6 @@ import org.lossmeter.control.RunClaim;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;
@@ -291,14 +291,14 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundFindings(String attemptId, RoundFindings findings) {
-    return runAsync(() -> attempts.getAttempt(attemptId).recordRoundFindings(findings));
+  public CompletableFuture<Integer> storeSegmentChunk(
+      String attemptId, SegmentId id, long offset, byte[] chunk) {
+    return callAsync(() -> attempts.getAttempt(attemptId).storeSegmentChunk(id, offset, chunk));
   }
 
   @Override
-  public CompletableFuture<List<RoundFindings>> listRoundFindings(
-      String attemptId, int firstIndex) {
-    return callAsync(() -> attempts.getAttempt(attemptId).listRoundFindings(firstIndex));
+  public CompletableFuture<List<SegmentId>> listSegments(String attemptId) {
+    return callAsync(() -> getFiles(attemptId).getSegments().getIndex().listIds());
   }
 
   @Override

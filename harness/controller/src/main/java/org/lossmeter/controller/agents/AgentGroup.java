@@ -17,7 +17,6 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -137,27 +136,6 @@ public final class AgentGroup {
         "recording the start of the fault",
         REPLY_TIMEOUT,
         () -> timers.awaitReply(getLocalAgent().recordFaultStart(), REPLY_TIMEOUT));
-  }
-
-  /** Leaves {@code findings} with every reachable agent. */
-  public CompletableFuture<?> recordRoundFindings(RoundFindings findings) {
-    return callAll(agent -> agent.recordRoundFindings(findings));
-  }
-
-  /** Returns the findings that any controller has left with a reachable agent. */
-  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
-    return callAll(AgentPort::listRoundFindings)
-        .thenApply(
-            replies ->
-                RoundFindings.mergeByRound(
-                    replies.values().stream()
-                        .flatMap(
-                            reply ->
-                                reply
-                                    .exceptionally(failure -> List.of())
-                                    .getNow(List.of())
-                                    .stream())
-                        .toList()));
   }
 
   /** Has every reachable agent kill its workers and release their unsent reservations. */

@@ -56,6 +56,11 @@ public final class ControllerLog {
     return recovered.values().stream().mapToLong(Entry::millis).max().orElse(0);
   }
 
+  /** Returns a number that is higher than that of each predecessor that made a decision. */
+  public int getGeneration() {
+    return recovered.size();
+  }
+
   /** Returns the value that an earlier controller decided for {@code key}. */
   public <T> Optional<T> findRecovered(LogKey<T> key) {
     return Optional.ofNullable(recovered.get(key.name())).map(entry -> decodeValue(entry, key));

@@ -1,4 +1,7 @@
 package org.lossmeter.controller.port;
+import org.lossmeter.recording.history.SegmentIndex;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.history.HistorySegment;
 
 import java.time.Duration;
 import java.util.List;
@@ -8,7 +11,6 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.process.Uptime;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
@@ -33,9 +35,12 @@ public interface AgentPort {
 
   CompletableFuture<String> takeCursor(String primary, String previousCursor);
 
-  CompletableFuture<Void> recordRoundFindings(RoundFindings findings);
+  /** Durably stores {@code segment}, and returns {@link SegmentIndex#countClosedRounds}. */
+  CompletableFuture<Integer> storeSegment(HistorySegment segment);
 
-  CompletableFuture<List<RoundFindings>> listRoundFindings();
+  CompletableFuture<List<SegmentId>> listSegments();
+
+  CompletableFuture<HistorySegment> fetchSegment(SegmentId id);
 
   CompletableFuture<Void> restoreNode(
       int round, String node, String primary, String cursor, Duration expiry);

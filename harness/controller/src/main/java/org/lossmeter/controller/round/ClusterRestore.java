@@ -17,13 +17,11 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.fault.StepInjector;
 import org.lossmeter.controller.port.AgentPort;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.rules.trial.RestoreRules;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -42,8 +40,8 @@ final class ClusterRestore {
 
   private final TrialContext context;
   private final RestoreLog restoreLog;
+  private final SegmentPublisher segments;
   private final int roundNumber;
-  private final RoundObservation round;
   private final String idPrefix;
   private final List<String> targets;
   private final ReadObservation read;
@@ -63,11 +61,12 @@ final class ClusterRestore {
       RestoreLog restoreLog,
       int roundNumber,
       RoundObservation round,
-      String cursor) {
+      String cursor,
+      SegmentPublisher segments) {
+    this.segments = segments;
     this.context = context;
     this.restoreLog = restoreLog;
     this.roundNumber = roundNumber;
-    this.round = round;
     this.idPrefix = RoundPlan.formatIdPrefix(roundNumber);
     this.targets =
         round.steps().stream().flatMap(step -> step.targets().stream()).distinct().toList();
@@ -221,13 +220,11 @@ final class ClusterRestore {
         .fetchObservations(agent)
         .thenCompose(
             unused -> {
-              RoundFindings findings =
-                  RestoreRules.assessRestore(
-                      roundNumber, round.withRestore(restoreLog.listObservations(roundNumber)));
+              boolean damaged =
+                  restoreLog.listObservations(roundNumber).stream()
+                      .anyMatch(observation -> observation.kind().isDamage());
               CompletableFuture<?> published =
-                  findings.hasFinding()
-                      ? context.agents().recordRoundFindings(findings)
-                      : Futures.createCompleted();
+                  damaged ? segments.publishOpenRound() : Futures.createCompleted();
               return CompletableFuture.allOf(published, restoreLog.awaitDecisions());
             });
   }

@@ -55,7 +55,6 @@ final class RoundChecks {
   }
 
   private RoundRead getSettledRead(int roundIndex) {
-    List<RoundRead> reads = finishedRounds.get(roundIndex).reads();
-    return reads.get(reads.size() - 1);
+    return finishedRounds.get(roundIndex).getLastRead();
   }
 }

@@ -23,6 +23,14 @@ public record RoundReport(
     boolean degraded,
     List<UnplannedFault> unplannedFaults,
     List<RoundRead> reads) {
+  /** A round that has not begun. */
+  static final RoundReport NONE = new RoundReport(RoundObservation.NONE, false, List.of(), List.of());
+
+  /** In a finished round, that is the read of the settled primary. */
+  RoundRead getLastRead() {
+    return reads.get(reads.size() - 1);
+  }
+
   RoundReport withSettlement(
       RoundDraw draw, @Nullable LoadObservation promotion, List<RoundRead> intermediateReads) {
     RoundObservation settled =

@@ -1,4 +1,10 @@
 package org.lossmeter.controller.round;
+import org.lossmeter.controller.cluster.ClusterSetup;
+import org.lossmeter.controller.TrialRecords;
+import org.lossmeter.settings.Role;
+import java.util.Map;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Event;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -18,14 +24,12 @@ import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.fault.PromotionTerms;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
-import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.settings.RoundSchedule;
 
@@ -38,7 +42,7 @@ public final class RoundSequence {
   private final HarnessFaults harnessFaults;
   private final RoundReader reader;
   private final RestoreLog restoreLog;
-  private final FindingsPublisher findings;
+  private final SegmentPublisher segments;
   private final Round firstRound;
 
   /** The round after the finished ones; null until it starts. */
@@ -55,6 +59,12 @@ public final class RoundSequence {
 
   /** Whether {@link NodeReturn} may still give {@link #unread} a primary. */
   private boolean nodesMayReturn;
+
+  /** When the current round's deadline expired without a single primary. */
+  private final List<Event> deadlineEvents = new ArrayList<>();
+
+  /** Null until {@link #publishEnd}. */
+  private @Nullable End publishedEnd;
 
   /**
    * How the rounds ended.
@@ -77,18 +87,23 @@ public final class RoundSequence {
     }
   }
 
-  /** Adopts the rounds of earlier controllers. {@code primary} is the one at set-up. */
+  /** Adopts the rounds of earlier controllers. */
   public RoundSequence(
-      TrialContext context, RecordingPort recording, String primary, HarnessFaults harnessFaults) {
+      TrialContext context, RecordingPort recording, ClusterSetup.Result setup, HarnessFaults harnessFaults) {
     this.context = context;
     this.harnessFaults = harnessFaults;
     LedgerEvidence evidence =
         new LedgerEvidence(recording, context.plan().settings().load().clients());
     this.reader = new RoundReader(context, evidence);
-    this.findings = new FindingsPublisher(context, evidence, harnessFaults, this::listRoundsSoFar);
+    this.segments =
+        new SegmentPublisher(
+            context,
+            new SegmentBuilder(context, new TrialRecords(context, setup.servers()), evidence, harnessFaults),
+            finishedRounds::size,
+            this::describeRound);
     this.restoreLog = new RestoreLog(context);
-    this.firstRound = createRound(1, primary);
-    restored = new ClusterRestore.Result(primary, 0, 0, /* loadInterrupted= */ false);
+    this.firstRound = createRound(1, setup.primary());
+    restored = new ClusterRestore.Result(setup.primary(), 0, 0, /* loadInterrupted= */ false);
     for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
         report.isPresent();
         report = context.log().findRecovered(getResultKey())) {
@@ -115,27 +130,34 @@ public final class RoundSequence {
   }
 
   public List<RoundReport> listRounds(End end) {
-    return listRoundsUntil(end.unreadRound());
-  }
-
-  /** An unfinished round always follows, so that no finished one is judged as the trial's last. */
-  private List<RoundReport> listRoundsSoFar() {
-    return listRoundsUntil(
-        currentRound == null
-            ? new RoundReport(RoundObservation.NONE, false, List.of(), List.of())
-            : currentRound.describeProgress());
-  }
-
-  private List<RoundReport> listRoundsUntil(@Nullable RoundReport unreadRound) {
     List<RoundReport> rounds = new ArrayList<>();
     for (RoundReport round : finishedRounds) {
-      int number = rounds.size() + 1;
-      rounds.add(
-          round
-              .withObservation(findings.markIfVerified(number, round.observation()))
-              .withRestore(restoreLog.listObservations(number)));
+      rounds.add(round.withRestore(restoreLog.listObservations(rounds.size() + 1)));
     }
-    return Stream.concat(rounds.stream(), Stream.ofNullable(unreadRound)).toList();
+    return Stream.concat(rounds.stream(), Stream.ofNullable(end.unreadRound())).toList();
+  }
+
+  /** Leaves the way in which the rounds ended with the agents, where it outlasts the ledger. */
+  public CompletableFuture<?> publishEnd(End end) {
+    publishedEnd = end;
+    return segments.publishOpenRound();
+  }
+
+  private SegmentBuilder.Input describeRound(int number) {
+    boolean finished = number <= finishedRounds.size();
+    RoundReport report = finished ? finishedRounds.get(number - 1) : describeUnfinishedRound();
+    return new SegmentBuilder.Input(
+        report.withRestore(restoreLog.listObservations(number - 1)),
+        number == 1 ? null : finishedRounds.get(number - 2).getLastRead(),
+        finished ? List.of() : List.copyOf(deadlineEvents),
+        finished ? null : publishedEnd);
+  }
+
+  private RoundReport describeUnfinishedRound() {
+    if (publishedEnd != null) {
+      return Objects.requireNonNullElse(publishedEnd.unreadRound(), RoundReport.NONE);
+    }
+    return currentRound == null ? RoundReport.NONE : currentRound.describeProgress();
   }
 
   /**
@@ -147,34 +169,20 @@ public final class RoundSequence {
   public CompletableFuture<End> runRounds(
       RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
     CompletableFuture<End> rounds = runRemainingRounds(schedule, originMillis, loadEnd);
-    if (currentRound != null) {
-      // A predecessor may have decided a read without publishing its findings.
-      publishInBackground();
-    }
-    return rounds.thenCompose(end -> correctFindings(end).thenApply(unused -> end));
-  }
-
-  /**
-   * The steps and roles after an intermediate read can decide whether it counts, and an agent may
-   * now deliver the events that the last revision lacked.
-   */
-  private CompletableFuture<?> correctFindings(End end) {
-    boolean hasIntermediateRead = end.unreadRound() != null && !end.unreadRound().reads().isEmpty();
-    return hasIntermediateRead || findings.hasMissingEvents()
-        ? publishFindings()
-        : Futures.createCompleted();
+    // A predecessor may have decided a read without publishing it.
+    publishInBackground();
+    // The steps and roles after an intermediate read can decide whether it counts.
+    return rounds.thenCompose(end -> publishIntermediateReads().thenApply(unused -> end));
   }
 
   private void publishInBackground() {
-    context.timers().superviseTask(publishFindings());
+    context.timers().superviseTask(publishIntermediateReads());
   }
 
-  private CompletableFuture<?> publishFindings() {
-    if (listRoundsSoFar().get(0).reads().isEmpty()) {
-      return Futures.createCompleted();
-    }
-    return findings.publishFindings(
-        currentRound == null ? Futures.createCompleted() : currentRound.fetchEffects());
+  private CompletableFuture<?> publishIntermediateReads() {
+    return currentRound == null || currentRound.describeProgress().reads().isEmpty()
+        ? Futures.createCompleted()
+        : segments.publishIntermediateReads(currentRound.fetchEffects());
   }
 
   private CompletableFuture<End> runRemainingRounds(
@@ -182,7 +190,7 @@ public final class RoundSequence {
     ClusterRestore.Result start = restored;
     CompletableFuture<Optional<End>> stage =
         start == null
-            ? publishFindings().thenCompose(unused -> restoreCluster())
+            ? segments.publishClosedRound().thenCompose(unused -> restoreCluster())
             : runRound(start, schedule, originMillis, loadEnd);
     return stage.thenCompose(
         end ->
@@ -266,7 +274,7 @@ public final class RoundSequence {
 
   /**
    * The checkpoint shows a successor that the machines still worked when the failover was missed.
-   * The finding outlasts the ledger.
+   * The segment outlasts the ledger.
    */
   private void watchFailover(RoundObservation round) {
     unread = round;
@@ -282,13 +290,10 @@ public final class RoundSequence {
     if (!hadMissedFailover(dueMillis)) {
       return;
     }
-    List<String> primaries =
-        context.monitor().getHistory().listPrimaries(dueMillis).stream()
-            .map(RoleObservation::node)
-            .toList();
-    RoundFindings findings =
-        InvalidityRules.describeMissedFailover(finishedRounds.size() + 1, primaries);
-    context.timers().superviseTask(context.agents().recordRoundFindings(findings));
+    deadlineEvents.add(
+        new Event(Role.CONTROLLER.formatName(1), EventKinds.DEADLINE_EXPIRED, "", Map.of())
+            .withMillis(dueMillis));
+    context.timers().superviseTask(segments.publishOpenRound());
     context.timers().superviseTask(context.processWatch().saveCheckpoint(dueMillis));
   }
 
@@ -347,7 +352,7 @@ public final class RoundSequence {
     context.progress().setRound(number, context.plan().settings().fault().count());
     context.progress().setActivity("restoring the cluster");
     ClusterRestore restore =
-        new ClusterRestore(context, restoreLog, number, round, reader.getPreviousCursor());
+        new ClusterRestore(context, restoreLog, number, round, reader.getPreviousCursor(), segments);
     return decideOrEnd(
         restore.restoreCluster(),
         getRestoreKey(),
@@ -430,6 +435,7 @@ public final class RoundSequence {
   private void addFinishedRound(RoundReport report) {
     finishedRounds.add(report);
     unread = RoundObservation.NONE;
+    deadlineEvents.clear();
     reader.finishRound(report);
     restored = null;
     currentRound = null;

@@ -59,6 +59,7 @@ public final class ProcessPorts {
     ManagerClient manager =
         Adapters.findFailoverTool(plan.settings()).createClient(adapterContext, group);
     Path stagingDirectory = Path.of(configuration.dataDirectory(), "recording-" + controllerId);
+    SegmentEncoder encoder = new SegmentEncoder(Path.of(configuration.dataDirectory()));
     return new ControllerPorts(
         thread,
         thread.confineReplies(LedgerPort.class, new RemoteLedger(ledger)),
@@ -72,7 +73,7 @@ public final class ProcessPorts {
                 thread.getLoop())),
         agent ->
             thread.confineReplies(
-                AgentPort.class, new RemoteAgent(agents.apply(agent), plan.attemptId())),
+                AgentPort.class, new RemoteAgent(agents.apply(agent), plan.attemptId(), encoder)),
         worker ->
             thread.confineReplies(
                 WorkerApi.class,

@@ -1,4 +1,10 @@
 package org.lossmeter.controller.shell;
+import org.lossmeter.recording.RecordingArchive;
+import org.lossmeter.process.BlockingTasks;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.history.HistorySegment;
 
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +18,6 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.process.Uptime;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 
@@ -21,11 +26,13 @@ final class RemoteAgent implements AgentPort {
   private final AgentClient client;
   private final AgentApi agent;
   private final String attemptId;
+  private final SegmentEncoder encoder;
 
-  RemoteAgent(AgentClient client, String attemptId) {
+  RemoteAgent(AgentClient client, String attemptId, SegmentEncoder encoder) {
     this.client = client;
     this.agent = client.getApi();
     this.attemptId = attemptId;
+    this.encoder = encoder;
   }
 
   @Override
@@ -70,13 +77,29 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
-    return agent.recordRoundFindings(attemptId, findings);
+  public CompletableFuture<Integer> storeSegment(HistorySegment segment) {
+    return encoder
+        .openArchive(segment)
+        .thenCompose(archive -> client.storeSegment(attemptId, segment.id(), archive));
   }
 
   @Override
-  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
-    return agent.listRoundFindings(attemptId, 0);
+  public CompletableFuture<List<SegmentId>> listSegments() {
+    return agent.listSegments(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<HistorySegment> fetchSegment(SegmentId id) {
+    return BlockingTasks.callAsync(
+        () -> {
+          Path file = Files.createTempFile("lossmeter", ".zip");
+          try {
+            client.fetchSegment(attemptId, id, file).join();
+            return new HistorySegment(id, RecordingArchive.read(file));
+          } finally {
+            Files.delete(file);
+          }
+        });
   }
 
   @Override

@@ -1,4 +1,5 @@
 package org.lossmeter.coordinator.attempt;
+import org.lossmeter.recording.history.SegmentId;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -31,7 +31,7 @@ import org.lossmeter.settings.TrialSettings;
 public final class AttemptAgents {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(3);
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
 
   /** A transfer occupies a thread, unlike every other operation. */
   private static final int CONCURRENT_TRANSFERS = 8;
@@ -93,12 +93,20 @@ public final class AttemptAgents {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
   }
 
-  /** Returns the result of {@link AgentApi#listRoundFindings}; empty if the call failed. */
-  List<RoundFindings> listRoundFindings(Endpoint agent, int firstIndex) {
-    return callApi(
-            List.of(agent), STATUS_TIMEOUT, api -> api.listRoundFindings(attemptId, firstIndex))
+  /** Returns the result of {@link AgentApi#listSegments}; empty if the call failed. */
+  List<SegmentId> listSegments(Endpoint agent) {
+    return callApi(List.of(agent), STATUS_TIMEOUT, api -> api.listSegments(attemptId))
         .values()
         .getOrDefault(agent, List.of());
+  }
+
+  /** Downloads a segment to {@code file}, and returns whether that succeeded. */
+  boolean fetchSegment(Endpoint source, SegmentId id, Path file, Duration timeout) {
+    return fleet
+        .callAgents(
+            List.of(source), timeout, (agent, client) -> client.fetchSegment(attemptId, id, file))
+        .failures()
+        .isEmpty();
   }
 
   /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */

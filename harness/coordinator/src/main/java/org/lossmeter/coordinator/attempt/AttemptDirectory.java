@@ -1,4 +1,8 @@
 package org.lossmeter.coordinator.attempt;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.rules.legacy.LegacyImporter;
+import org.lossmeter.rules.history.UncommittedHistory;
+import org.lossmeter.control.SegmentStore;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,13 +14,11 @@ import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.CampaignManifest;
-import org.lossmeter.control.RoundFindingsStore;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
@@ -33,17 +35,17 @@ public record AttemptDirectory(Path path) {
   private static final String UNOBSERVED_FILE_NAME = "unobserved";
   private static final String STAGING_PREFIX = "download-";
 
-  /** Returns whether a coordinator has stored anything of a round, or the reason for an abort. */
+  /** Returns whether a coordinator has stored a segment, or the reason for an abort. */
   public boolean hasFindings() throws IOException {
-    return !describeUnfinished().equals(InvalidityRules.UNFINISHED);
+    return countSegments() > 0
+        || readAbort().isPresent()
+        || LegacyImporter.hasUnfinishedFindings(path);
   }
 
-  /**
-   * Returns the number of stored versions of the rounds' findings; 0 once they are being deleted.
-   */
-  public int countFindingVersions() throws IOException {
+  /** Returns the number of stored history segments; 0 once they are being deleted. */
+  public int countSegments() throws IOException {
     try {
-      return new RoundFindingsStore(path).countVersions();
+      return new SegmentStore(path).getIndex().countIds();
     } catch (IOException | UncheckedIOException e) {
       if (TrialFiles.hasOutcome(path)) {
         return 0;
@@ -52,48 +54,54 @@ public record AttemptDirectory(Path path) {
     }
   }
 
-  /** Returns whether the attempt has neither a recording nor {@code versionCount} versions. */
-  public boolean lacksFindings(int versionCount) throws IOException {
-    // Earlier formats state no count. The recording arrives before the versions are deleted.
-    return (versionCount == 0 ? !hasFindings() : countFindingVersions() < versionCount)
+  /** Returns whether the attempt has neither a recording nor {@code segmentCount} segments. */
+  public boolean lacksFindings(int segmentCount) throws IOException {
+    // Earlier formats state no count. The recording arrives before the segments are deleted.
+    return (segmentCount == 0 ? !hasFindings() : countSegments() < segmentCount)
         && !TrialFiles.hasOutcome(path);
   }
 
-  /** Returns the result that the attempt would have without a recording. */
+  /** Returns the result that the attempt would have without a committed recording. */
   public TrialResult analyzeFindings(AttemptInfo info) throws IOException {
-    return TrialAnalyzer.analyze(
-        Recording.createInvalid(info.createInvalidRecord(describeUnfinished()), List.of()));
+    Invalidity invalidity = readAbort().orElse(InvalidityRules.UNFINISHED);
+    Optional<TrialResult> imported =
+        LegacyImporter.importUnfinishedAttempt(path, info.createInvalidRecord(invalidity));
+    return imported.isPresent()
+        ? imported.get()
+        : TrialAnalyzer.analyze(createInvalidRecording(info, invalidity, List.of()));
   }
 
   /** Writes the recording of an attempt whose controller committed none. */
   public void writeInvalidRecording(AttemptInfo info, Invalidity invalidity, List<Event> events)
       throws IOException {
-    TrialRecord trial = info.createInvalidRecord(PublishedFindings.addFindings(path, invalidity));
+    if (LegacyImporter.hasUnfinishedFindings(path)) {
+      throw new UsageException(
+          path + " has findings of an earlier release, and only that release can finish it");
+    }
     Path staged = createStagingPath();
     RecordingWriter.commit(
-        staged, RecordingWriter.writeFiles(Recording.createInvalid(trial, events), staged));
+        staged, RecordingWriter.writeFiles(createInvalidRecording(info, invalidity, events), staged));
     installRecording(staged);
   }
 
-  /** Returns a number that grows with every revision of a round. */
-  public static long sumRevisions(List<RoundFindings> rounds) {
-    return rounds.stream().mapToLong(RoundFindings::revision).sum();
+  /** Returns the recording that the stored segments give. */
+  Recording createInvalidRecording(AttemptInfo info, Invalidity invalidity, List<Event> events)
+      throws IOException {
+    try {
+      return UncommittedHistory.createRecording(
+          info.createInvalidRecord(invalidity), events, new SegmentStore(path));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   /**
    * Returns the {@link CampaignManifest.Finding#revision} of the recording behind {@code summary}.
    */
   public long readRevision(AttemptSummary summary) throws IOException {
-    if (summary.counts() != null || hasCommittedRecording()) {
-      return CampaignManifest.Finding.FINAL_REVISION;
-    }
-    return readFindingsRevision();
-  }
-
-  /** Returns the {@link CampaignManifest.Finding#revision} of {@code round-findings}. */
-  public long readFindingsRevision() throws IOException {
-    return sumRevisions(
-        PublishedFindings.addFindings(path, InvalidityRules.UNFINISHED).roundFindings());
+    return summary.counts() != null || hasCommittedRecording()
+        ? CampaignManifest.Finding.FINAL_REVISION
+        : countSegments();
   }
 
   /** Durably records that the attempt may have run on where no coordinator could see it. */
@@ -143,7 +151,7 @@ public record AttemptDirectory(Path path) {
     }
     try {
       TrialRecord trial = RecordingReader.read(recordingDirectory).trial();
-      return trial.invalidity() == null || trial.observations() != null;
+      return trial.invalidity() == null || trial.hasFailedFinalRead();
     } catch (DamagedRecordingException damaged) {
       return false;
     }
@@ -165,9 +173,5 @@ public record AttemptDirectory(Path path) {
     Files.move(staged, recordingDirectory);
     DurableFiles.sync(path);
     FileUtils.deleteQuietly(replaced.toFile());
-  }
-
-  private Invalidity describeUnfinished() throws IOException {
-    return PublishedFindings.addFindings(path, readAbort().orElse(InvalidityRules.UNFINISHED));
   }
 }

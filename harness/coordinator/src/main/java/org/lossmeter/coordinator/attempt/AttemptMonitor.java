@@ -111,7 +111,7 @@ final class AttemptMonitor {
     Replies<AttemptStatus> replies = agents.pollStatuses();
     context.fleet().requireControl();
 
-    state.findings.copyNewVersions(replies.values(), agents::listRoundFindings);
+    state.segments.followSegments(replies.values());
     state.recordStatuses(replies.values(), getControllerAgent());
     unknownToAgents =
         replies.values().isEmpty()

@@ -78,7 +78,7 @@ public final class AttemptRunner {
     this.placement = placement;
     this.agents =
         new AttemptAgents(context.fleet(), info.attemptId(), placement.processesByAgent().keySet());
-    this.state = new AttemptState(directory);
+    this.state = new AttemptState(directory, agents);
     this.files = new AttemptDirectory(directory);
   }
 
@@ -168,7 +168,12 @@ public final class AttemptRunner {
   }
 
   public List<RoundFindings> listRoundFindings() {
-    return state.findings.listRounds();
+    return state.segments.getFindings().rounds();
+  }
+
+  /** Returns the number of segments behind {@link #listRoundFindings}, or behind an earlier call. */
+  public int countSegments() {
+    return state.segments.getFindings().segmentCount();
   }
 
   /** The durable recording replaces the rows. After any other verdict, they remain as evidence. */
@@ -281,7 +286,7 @@ public final class AttemptRunner {
     }
     try {
       if (fetchRecording()) {
-        state.findings.deleteCopies();
+        state.segments.deleteCopies();
         files.deleteAbort();
         if (context.cancellation().isCancelled()) {
           recordInterruptionBeforeFault();
@@ -294,7 +299,7 @@ public final class AttemptRunner {
             state.getPhase() != Phase.DONE
                 && !recordingUnfetched
                 && isStopped(statuses, /* beforeFault= */ true);
-        state.findings.copyNewVersions(statuses, agents::listRoundFindings);
+        state.segments.collectSegments(statuses);
         if (!reason.beforeFault() && mayHaveRunUnobserved(statuses)) {
           files.markUnobserved();
         }

@@ -21,7 +21,7 @@ import org.lossmeter.control.ProcessStatus;
  * the attempt's thread, except for {@link #getProgress()}.
  */
 final class AttemptState {
-  final PublishedFindings findings;
+  final SegmentCopier segments;
   private final Path directory;
   private final long startNanos = System.nanoTime();
   private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
@@ -32,9 +32,9 @@ final class AttemptState {
   private long agentCpuNanos;
   private long agentLoadCpuNanos;
 
-  AttemptState(Path directory) {
+  AttemptState(Path directory, AttemptAgents agents) {
     this.directory = directory;
-    this.findings = new PublishedFindings(directory);
+    this.segments = new SegmentCopier(directory, agents);
   }
 
   void recordStatuses(Map<Endpoint, AttemptStatus> replies, Endpoint controllerAgent)

@@ -1,4 +1,5 @@
 package org.lossmeter.coordinator.attempt;
+import org.lossmeter.recording.TrialRecord;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ public final class LateFindings {
   }
 
   /**
-   * Adds the findings on {@code agents}, and the reason for an abort that no coordinator saw, to
+   * Adds the segments on {@code agents}, and the reason for an abort that no coordinator saw, to
    * the recording in {@code attemptDirectory}. Returns the new result if that recording lacked any.
    */
   public static Optional<TrialResult> amendRecording(
@@ -39,8 +40,7 @@ public final class LateFindings {
     Path recordingDirectory = attemptDirectory.resolve(TrialFiles.RECORDING);
     Recording recording = RecordingReader.read(recordingDirectory);
     Invalidity recorded = Objects.requireNonNull(recording.trial().invalidity());
-    new PublishedFindings(attemptDirectory)
-        .copyNewVersions(agents.pollStatuses().values(), agents::listRoundFindings);
+    new SegmentCopier(attemptDirectory, agents).collectSegments(agents.pollStatuses().values());
     Invalidity reason = recorded;
     if (stored.abort() != null && !recorded.beforeFault()) {
       if (directory.readAbort().isEmpty()) {
@@ -49,10 +49,13 @@ public final class LateFindings {
         reason = directory.recordAbort(stored.abort());
       }
     }
-    if (PublishedFindings.addFindings(attemptDirectory, reason).equals(recorded)) {
+    AttemptInfo info = AttemptInfo.of(stored.plan());
+    TrialRecord extended = directory.createInvalidRecording(info, reason, recording.events()).trial();
+    if (Objects.equals(extended.invalidity(), recorded)
+        && Objects.equals(extended.observations(), recording.trial().observations())) {
       return Optional.empty();
     }
-    directory.writeInvalidRecording(AttemptInfo.of(stored.plan()), reason, recording.events());
+    directory.writeInvalidRecording(info, reason, recording.events());
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     TrialReport.write(attemptDirectory, result);
     return Optional.of(result);

@@ -71,7 +71,7 @@ public final class BackupCheck {
     long expectedRevision =
         Objects.requireNonNull(known.getFindings().get(info.attemptId())).revision();
     try {
-      long revision = directory.readFindingsRevision();
+      long revision = directory.countSegments();
       // An abort adds a finding without a revision, so an equal revision proves nothing.
       return revision > expectedRevision
           || directory.hasCommittedRecording()

@@ -303,7 +303,7 @@ final class CampaignRecovery {
 
   private void collectLateFindings(AttemptKey key, StoredAttempt attempt) throws IOException {
     if (attempt.committedDigest() == null
-        && (attempt.hasRoundFinding() || attempt.abort() != null)
+        && (attempt.hasSegments() || attempt.abort() != null)
         && Objects.requireNonNull(queue.findResult(key)).counts() == null) {
       Path directory = key.resolveDirectory(context.directory());
       Optional<TrialResult> result =

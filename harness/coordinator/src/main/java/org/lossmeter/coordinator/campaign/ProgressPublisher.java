@@ -117,7 +117,7 @@ final class ProgressPublisher {
     Map<String, Integer> findingVersions = new TreeMap<>();
     for (String name : findings.keySet()) {
       findingVersions.put(
-          name, new AttemptDirectory(context.directory().resolve(name)).countFindingVersions());
+          name, new AttemptDirectory(context.directory().resolve(name)).countSegments());
     }
     CampaignProgress progress =
         new CampaignProgress(

@@ -105,6 +105,7 @@ final class RunningAttempts implements AutoCloseable {
   void recordMissingAcks() {
     runners.forEach(
         (key, runner) -> {
+          int segmentCount = runner.countSegments();
           List<RoundFindings> rounds = runner.listRoundFindings();
           long lostCount = RoundFindings.sumLossBounds(rounds).lower();
           if (queue.getTrial(key.trialId()).expectation() == Expectation.ZERO_LOSS
@@ -118,7 +119,7 @@ final class RunningAttempts implements AutoCloseable {
                         key.trialId(),
                         CampaignManifest.Severity.MISSING_ACK,
                         lostCount,
-                        AttemptDirectory.sumRevisions(rounds)));
+                        segmentCount));
           }
         });
   }

@@ -222,7 +222,7 @@ public final class Fleet implements Closeable {
                                 attempt ->
                                     attempt.plan() == null
                                         && attempt.committedDigest() == null
-                                        && !attempt.hasRoundFinding())
+                                        && !attempt.hasSegments())
                         ? api.listKeptData()
                             .thenApply(
                                 kept -> kept.stream().allMatch(data -> data.dataBytes() == 0))

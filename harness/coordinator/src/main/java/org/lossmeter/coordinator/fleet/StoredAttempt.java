@@ -28,7 +28,7 @@ public record StoredAttempt(
     List<Endpoint> agents,
     boolean active,
     @Nullable String committedDigest,
-    boolean hasRoundFinding,
+    boolean hasSegments,
     @Nullable Invalidity abort) {
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
@@ -59,7 +59,7 @@ public record StoredAttempt(
                       List.of(agent),
                       listing.active(),
                       listing.committedDigest(),
-                      listing.hasRoundFinding(),
+                      listing.hasSegments(),
                       listing.abort()),
                   StoredAttempt::mergeWith);
             }
@@ -99,7 +99,7 @@ public record StoredAttempt(
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
         committedDigest != null ? committedDigest : other.committedDigest,
-        hasRoundFinding || other.hasRoundFinding,
+        hasSegments || other.hasSegments,
         latest.abort);
   }
 }

@@ -1,19 +1,21 @@
 package org.lossmeter.coordinator.attempt;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.lossmeter.recording.DamagedRecordingException;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.control.SegmentStore;
+import org.lossmeter.rules.history.SyntheticHistory;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.common.Endpoint;
-import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.recording.LossBounds;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.TrialResult;
@@ -22,60 +24,63 @@ import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
 class RoundLossTest {
-  private static final Endpoint AGENT = new Endpoint("agent.invalid", 1);
   private static final TrialSettings SETTINGS = SettingsLoader.load(null, List.of(), 2);
 
-  private final List<RoundFindings> agentVersions = new ArrayList<>();
+  private final SyntheticHistory history = new SyntheticHistory(SETTINGS);
 
   @TempDir Path directory;
 
   @Test
-  void polledLossOutlivesTheAgentAndTheCoordinator() throws IOException {
-    AttemptState state = new AttemptState(directory);
-    recordPoll(state, new LossBounds(1, 1));
-    recordPoll(state, new LossBounds(7, 9));
-    recordPoll(state, LossBounds.ZERO);
-    recordPoll(new AttemptState(directory), new LossBounds(1, 1));
+  void storedLossOutlivesTheAgentAndTheCoordinator() throws IOException {
+    storeSegment(history.closeRound(1));
+    storeSegment(history.closeRound(6));
+    storeSegment(history.closeRound(0));
 
-    assertThat(interruptAttempt().roundLoss()).isEqualTo(new LossBounds(7, 9));
+    assertThat(interruptAttempt().roundLoss()).isEqualTo(new LossBounds(7, 7));
+  }
+
+  @Test
+  void recordingHoldsTheWritesAndRowsBehindTheLoss() throws IOException {
+    storeSegment(history.closeRound(2));
+    interruptAttempt();
+
+    Path recording = directory.resolve(TrialFiles.RECORDING);
+    assertThat(recording.resolve("outcomes.csv")).content().contains("1,1,500,acknowledged");
+    assertThat(recording.resolve("reads.csv")).content().contains("state,1,1,498");
+    assertThat(recording.resolve("trial.json")).content().doesNotContain("loss_bounds");
+  }
+
+  @Test
+  void closedRoundNeverChanges() throws IOException {
+    storeSegment(history.closeRound(7));
+    Recording clean = new SyntheticHistory(SETTINGS).closeRound(0).recording();
+    storeSegment(new HistorySegment(new SegmentId(1, SegmentId.Kind.CLOSED, 9, 9), clean));
+
+    assertThat(interruptAttempt().roundLoss()).isEqualTo(new LossBounds(7, 7));
+  }
+
+  @Test
+  void damagedArchiveIsNotStored() throws IOException {
+    HistorySegment segment = history.closeRound(7);
+    byte[] archive = SyntheticHistory.encodeSegment(segment);
+    archive[archive.length / 2] ^= 0x55;
+    SegmentStore store = new SegmentStore(directory);
+
+    assertThatThrownBy(() -> store.storeChunk(segment.id(), 0, archive))
+        .isInstanceOf(DamagedRecordingException.class);
+    assertThat(new SegmentStore(directory).getIndex().isNeeded(segment.id())).isTrue();
   }
 
   @Test
   void attemptWithCleanRoundsHasNoRoundLoss() throws IOException {
-    recordPoll(new AttemptState(directory), LossBounds.ZERO);
+    storeSegment(history.closeRound(0));
 
     assertThat(interruptAttempt().roundLoss()).isNull();
   }
 
-  /** Adds a version of round 1 to the agent, and polls it. */
-  private void recordPoll(AttemptState state, LossBounds loss) throws IOException {
-    agentVersions.add(
-        new RoundFindings(
-            1,
-            true,
-            20,
-            10,
-            0,
-            loss.upper() - loss.lower(),
-            loss,
-            List.of(),
-            List.of(),
-            List.of()));
-    state.findings.copyNewVersions(
-        Map.of(
-            AGENT,
-            new AttemptStatus(
-                true,
-                null,
-                List.of(),
-                null,
-                Set.of(),
-                0,
-                0,
-                true,
-                List.of(),
-                agentVersions.size())),
-        (agent, firstIndex) -> agentVersions.subList(firstIndex, agentVersions.size()));
+  /** Each call opens the store anew, as a restarted process does. */
+  private void storeSegment(HistorySegment segment) throws IOException {
+    new SegmentStore(directory).storeChunk(segment.id(), 0, SyntheticHistory.encodeSegment(segment));
   }
 
   private TrialResult interruptAttempt() throws IOException {

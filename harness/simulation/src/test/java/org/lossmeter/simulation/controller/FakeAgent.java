@@ -1,4 +1,7 @@
 package org.lossmeter.simulation.controller;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.rules.history.SegmentList;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +22,6 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.process.Uptime;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -54,7 +56,7 @@ final class FakeAgent implements AgentPort {
   /** A failure of the whole machine, which every process reports. */
   UnplannedFault.@Nullable Kind machineFault;
 
-  final List<RoundFindings> roundFindings = new ArrayList<>();
+  final SegmentList segments = new SegmentList();
 
   /** Gets the name of each step before its injection. */
   Consumer<String> stepListener = name -> {};
@@ -121,7 +123,7 @@ final class FakeAgent implements AgentPort {
                     0,
                     faultBegan,
                     List.of(),
-                    roundFindings.size()));
+                    segments.getIndex().countIds()));
   }
 
   @Override
@@ -202,13 +204,20 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
-    return handleRequest(() -> roundFindings.add(findings));
+  public CompletableFuture<Integer> storeSegment(HistorySegment segment) {
+    return handleRequest(() -> segments.addSegment(segment))
+        .thenApply(unused -> segments.getIndex().countClosedRounds());
   }
 
   @Override
-  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
-    return handleRequest(() -> {}).thenApply(unused -> List.copyOf(roundFindings));
+  public CompletableFuture<List<SegmentId>> listSegments() {
+    return handleRequest(() -> {}).thenApply(unused -> segments.getIndex().listIds());
+  }
+
+  @Override
+  public CompletableFuture<HistorySegment> fetchSegment(SegmentId id) {
+    return handleRequest(() -> {})
+        .thenApply(unused -> new HistorySegment(id, segments.loadSegment(id)));
   }
 
   @Override

@@ -1,4 +1,5 @@
 package org.lossmeter.simulation.controller;
+import org.lossmeter.rules.trial.TrialConclusions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -316,10 +317,10 @@ final class FakeTrial implements RecordingPort, ProgressPort {
       TrialRecord trial, List<Event> events, boolean includeRows, Map<String, StoredRows> reads) {
     stagedEvents = events;
     stagedReads = reads;
-    stagedRecord = trial;
     rowsIncluded = includeRows;
     Recording recording =
         new Recording(trial, events, sealedOutcomes, List.of(), finalState, RowScan.empty());
+    stagedRecord = TrialConclusions.deriveTrial(recording);
     return CompletableFuture.completedFuture(new WrittenRecording(recording, writtenChecksums));
   }
 

@@ -110,7 +110,7 @@ class IntermediateReadsTest {
     partition.runAt(replicaSilenceMillis, () -> silentNodes.add("database-3"));
     partition.runToRecording();
 
-    assertThat(partition.agent.roundFindings.get(0).lossBounds())
+    assertThat(partition.agent.segments.listFindingsOfEachPrefix().get(0).lossBounds())
         .isEqualTo(new LossBounds(expectedLostCount, 10));
   }
 

@@ -49,7 +49,7 @@ class NodeReturnTest {
     trial.runToRecording();
 
     assertThat(
-            trial.agent.roundFindings.stream()
+            trial.agent.segments.listFindingsOfEachPrefix().stream()
                 .anyMatch(round -> round.reasons().contains(Reason.NO_PRIMARY)))
         .isEqualTo(!elected);
   }

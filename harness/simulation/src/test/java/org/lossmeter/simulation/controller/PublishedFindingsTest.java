@@ -1,4 +1,6 @@
 package org.lossmeter.simulation.controller;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.FinalLoss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,7 +97,7 @@ class PublishedFindingsTest {
 
     assertThat(trial.readNodes).containsOnly("database-2");
     assertThat(listRounds().get(0).finished()).isTrue();
-    assertThat(trial.agent.roundFindings).allMatch(round -> round.lostWrites().isEmpty());
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix()).allMatch(round -> round.lostWrites().isEmpty());
   }
 
   @Test
@@ -121,7 +123,7 @@ class PublishedFindingsTest {
     trial.runAt(
         14_500,
         () -> {
-          assertThat(trial.agent.roundFindings).isEmpty();
+          assertThat(trial.agent.segments.listFindingsOfEachPrefix()).isEmpty();
           trial.agent.reachable = true;
           trial.startController();
         });
@@ -153,7 +155,7 @@ class PublishedFindingsTest {
         };
 
     assertThat(single.runToAbort().reason()).isEqualTo(Reason.LEDGER_MAJORITY_LOST);
-    assertThat(RoundFindings.mergeByRound(single.agent.roundFindings))
+    assertThat(single.agent.segments.listFindings())
         .extracting(RoundFindings::lostWrites)
         .containsExactly(List.of(new IdentityRange(1, 81, 100)));
   }
@@ -165,7 +167,7 @@ class PublishedFindingsTest {
         CompletableFuture.failedFuture(new IOException("No space left on device"));
 
     assertThat(single.runToAbort().detail()).contains("No space left");
-    assertThat(RoundFindings.mergeByRound(single.agent.roundFindings))
+    assertThat(single.agent.segments.listFindings())
         .extracting(RoundFindings::lostWrites)
         .containsExactly(List.of(new IdentityRange(1, 81, 100)));
   }
@@ -175,10 +177,8 @@ class PublishedFindingsTest {
     FakeTrial single = createTrialWithFinalLoss();
     replaceControllerAtStaging(single, () -> single.cluster.removeNode("database-2"));
 
-    Invalidity invalidity = single.runToRecording().invalidity();
-
-    assertThat(invalidity.reason()).isEqualTo(Reason.NO_PRIMARY);
-    assertThat(invalidity.roundFindings())
+    assertThat(single.runToAbort().reason()).isEqualTo(Reason.NO_PRIMARY);
+    assertThat(single.agent.segments.listFindings())
         .extracting(RoundFindings::lostWrites)
         .containsExactly(List.of(new IdentityRange(1, 81, 100)));
   }
@@ -190,12 +190,48 @@ class PublishedFindingsTest {
     FakeTrial single = createTrialWithFinalLoss();
     replaceControllerAtStaging(single, () -> single.finalState = createState(storedCount));
 
-    Invalidity invalidity = single.runToRecording().invalidity();
+    Invalidity invalidity = valid ? single.runToRecording().invalidity() : single.runToAbort();
 
-    List<RoundFindings> published = RoundFindings.mergeByRound(single.agent.roundFindings);
-    assertThat(RoundFindings.sumLossBounds(published).lower()).isEqualTo(lostCount);
-    assertThat(invalidity == null ? null : invalidity.roundFindings())
-        .isEqualTo(valid ? null : published);
+    assertThat(RoundFindings.sumLossBounds(single.agent.segments.listFindings()).lower())
+        .isEqualTo(lostCount);
+    assertThat(invalidity == null ? null : invalidity.detail())
+        .isEqualTo(valid ? null : FinalLoss.SMALLER_LOSS.detail());
+  }
+
+  @Test
+  void agentThatMissedRoundsGetsThemWithTheNextOne() {
+    FakeTrial longer = FakeTrial.ofRounds(5).electAfterEachKill();
+    FakeAgent ledgerAgent = longer.moveToOwnAgent("ledger-3");
+    longer.rows.absent.add(1, 98, 100);
+    longer.runAt(12_000, () -> ledgerAgent.reachable = false);
+    longer.readListener = () -> ledgerAgent.reachable |= longer.storedRows.size() >= 3;
+
+    longer.runToRecording();
+
+    assertThat(ledgerAgent.segments.listFindings())
+        .hasSize(4)
+        .isEqualTo(longer.agent.segments.listFindings());
+    assertThat(ledgerAgent.segments.listFindings().get(0).lossBounds().lower()).isEqualTo(3);
+  }
+
+  @Test
+  void machineFailureThatOnlyASuccessorSeesExplainsAFailedRestore() {
+    List<Reason> beforeTakeover = new ArrayList<>();
+    trial.rows.readsPerPrimary = 1;
+    trial.cluster.restoreFailure = new IOException("diverged");
+    trial.staging =
+        () -> {
+          trial.staging = Futures::createCompleted;
+          beforeTakeover.addAll(listRounds().get(0).reasons());
+          trial.agent.machineFault = UnplannedFault.Kind.AGENT_RESTARTED;
+          trial.runAt(trial.simulator.getNowMillis() + 100, trial::startController);
+          return new CompletableFuture<>();
+        };
+
+    trial.runToRecording();
+
+    assertThat(beforeTakeover).contains(Reason.RESTORE_FAILED);
+    assertThat(listRounds().get(0).reasons()).doesNotContain(Reason.RESTORE_FAILED);
   }
 
   private static FakeTrial createTrialWithFinalLoss() {
@@ -237,6 +273,6 @@ class PublishedFindingsTest {
   }
 
   private List<RoundFindings> listRounds() {
-    return RoundFindings.mergeByRound(trial.agent.roundFindings);
+    return trial.agent.segments.listFindings();
   }
 }

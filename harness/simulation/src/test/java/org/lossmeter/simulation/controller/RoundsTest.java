@@ -183,7 +183,7 @@ class RoundsTest {
     assertThat(trial.getObservations().earlyEnd()).contains("restore after round 2", "diverged");
     assertThat(trial.getObservations().roundsFailure().kind())
         .isEqualTo(RoundsFailure.Kind.RESTORE);
-    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings).get(1).reasons())
+    assertThat(trial.agent.segments.listFindings().get(1).reasons())
         .contains(Reason.RESTORE_FAILED);
   }
 
@@ -199,7 +199,7 @@ class RoundsTest {
 
     assertThat(trial.runToRecording().invalidity()).isNull();
     assertThat(trial.getObservations().roundsFailure().kind()).isEqualTo(RoundsFailure.Kind.READ);
-    assertThat(trial.agent.roundFindings)
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix())
         .flatExtracting(RoundFindings::reasons)
         .containsExactly(Reason.ROUND_READ_FAILED);
   }
@@ -239,7 +239,7 @@ class RoundsTest {
     trial.runAt(40_000, () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead"));
 
     assertThat(trial.runToAbort().beforeFault()).isFalse();
-    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings))
+    assertThat(trial.agent.segments.listFindings())
         .extracting(RoundFindings::lostWrites)
         .containsExactly(
             List.of(new IdentityRange(1, 98, 100)), List.of(new IdentityRange(1, 101, 103)));
@@ -261,10 +261,10 @@ class RoundsTest {
     assertThat(trial.getObservations().rounds())
         .extracting(round -> round.read().olderRowCount())
         .containsExactly(null, 100L, 180L, 280L, null);
-    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings))
+    assertThat(trial.agent.segments.listFindings())
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(0L, 0L, 20L, 0L);
-    assertThat(trial.agent.roundFindings)
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix())
         .allMatch(version -> version.lossBounds().lower() == (version.number() == 3 ? 20 : 0));
     assertThat(trial.storedRows).extracting(rows -> rows.state().rowCount()).containsOnly(100L);
   }
@@ -288,7 +288,7 @@ class RoundsTest {
         .hasSize(restoreFails ? 1 : 3)
         .flatExtracting(RoundObservation::restore)
         .containsExactly(damage);
-    assertThat(RoundFindings.mergeByRound(trial.agent.roundFindings).get(0).reasons())
+    assertThat(trial.agent.segments.listFindings().get(0).reasons())
         .contains(Reason.ANOMALY);
   }
 

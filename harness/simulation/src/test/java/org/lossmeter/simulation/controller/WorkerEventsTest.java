@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 
 /** The primary is killed at 10 s and database-2 is promoted at 13 s. Its log is not linear. */
 class WorkerEventsTest {
@@ -32,7 +31,7 @@ class WorkerEventsTest {
     trial.runAt(13_500, () -> trial.cluster.setReplica("database-1", 2, null));
     trial.runToRecording();
 
-    assertThat(trial.agent.roundFindings.get(0).reasons()).contains(Reason.UNREAD_PRIMARY);
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix().get(0).reasons()).contains(Reason.UNREAD_PRIMARY);
   }
 
   /** The primary keeps its process and answers polls until the hook kills it at 12.9 s. */
@@ -178,7 +177,7 @@ class WorkerEventsTest {
   }
 
   private static List<Reason> listPublishedReasons(FakeTrial trial) {
-    return RoundFindings.mergeByRound(trial.agent.roundFindings).get(0).reasons();
+    return trial.agent.segments.listFindings().get(0).reasons();
   }
 
   private static List<Long> listMillis(FakeTrial trial, String kind) {

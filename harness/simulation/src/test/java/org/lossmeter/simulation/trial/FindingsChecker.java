@@ -1,4 +1,10 @@
 package org.lossmeter.simulation.trial;
+import org.lossmeter.recording.Reason;
+import java.util.ArrayList;
+import org.lossmeter.rules.history.RunningFindings;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.rules.history.SegmentList;
 
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -16,38 +22,77 @@ import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.Rounds;
 
 /**
- * Checks the findings that the controllers published against the true loss and the final result. An
- * attempt can end after any publication, so each version must hold by itself.
+ * Checks what the published segments show against the true loss and the final result. An attempt
+ * can end after any segment, so the findings of each prefix must hold by themselves.
  */
 final class FindingsChecker {
   private final GroundTruth truth;
   private final List<RoundLoss> losses;
-  private final List<RoundFindings> versions;
+  private final SegmentList segments;
   private final List<RoundFindings> rounds;
 
-  /** {@code versions} are those that reached any agent. */
-  FindingsChecker(GroundTruth truth, List<RoundLoss> losses, List<RoundFindings> versions) {
+  /** The findings without a final read. */
+  private List<RoundFindings> running = List.of();
+
+  /** The findings after each segment. */
+  private final List<RoundFindings> versions = new ArrayList<>();
+
+  /** {@code segments} are those that reached any agent. */
+  FindingsChecker(GroundTruth truth, List<RoundLoss> losses, SegmentList segments) {
     this.truth = truth;
     this.losses = losses;
-    this.versions = versions;
-    this.rounds = RoundFindings.mergeByRound(versions);
+    this.segments = segments;
+    this.rounds = segments.listFindings();
+  }
+
+  /** The running checker judges a few rounds at a time, and the result all of them at once. */
+  private void followSegments() {
+    SegmentList prefix = new SegmentList();
+    RunningFindings checker = new RunningFindings();
+    for (HistorySegment segment : segments.listSegments()) {
+      if (segment.id().kind() != SegmentId.Kind.SEALED) {
+        prefix.addSegment(segment);
+        running = prefix.listFindings();
+        versions.addAll(running);
+        versions.addAll(checker.judgeNewSegments(prefix));
+        TrialInvariant.RUNNING_FINDINGS_AGREE_WITH_HISTORY.check(
+            listVerdictInputs(checker.listFindings()).equals(listVerdictInputs(running)),
+            checker.listFindings() + " instead of " + running + " at " + segment.id());
+      }
+    }
+  }
+
+  /** A lost write that returns is an anomaly of its round, which the window may have left. */
+  private static List<?> listVerdictInputs(List<RoundFindings> findings) {
+    return findings.stream()
+        .map(
+            round ->
+                List.of(
+                    round.number(),
+                    round.finished(),
+                    round.lossBounds(),
+                    round.reasons().stream()
+                        .filter(reason -> reason != Reason.ANOMALY || round.lossBounds().lower() == 0)
+                        .toList()))
+        .toList();
   }
 
   void checkFindings(Recording recording, TrialResult result) {
+    followSegments();
     IdentitySet lost = collectLostWrites(rounds);
     TrialInvariant.FINDINGS_COUNT_A_WRITE_ONCE.check(
         RoundFindings.sumLossBounds(rounds).lower() == lost.getCardinality(), rounds);
     IdentitySet withdrawn = collectLostWrites(versions).subtract(lost);
     TrialInvariant.FINDINGS_LIST_ONLY_TRUE_LOSS.check(
-        withdrawn.isEmpty(), "a revision withdrew " + withdrawn);
+        withdrawn.isEmpty(), "a later segment withdrew " + withdrawn);
     IdentitySet invented = lost.subtract(findLackedWrites());
     TrialInvariant.FINDINGS_LIST_ONLY_TRUE_LOSS.check(invented.isEmpty(), invented);
-    rounds.stream().filter(round -> round.revision() > 0).forEach(this::checkUpperBound);
+    rounds.forEach(this::checkUpperBound);
     if (result.verdict() != Verdict.INVALID) {
       checkAgreement(recording, result);
-      checkFinalRevisions(result);
+      checkSealedSegment(result);
     }
-    // A committed recording replaces the published findings.
+    // A committed recording replaces the segments.
     if (recording.trial().seal() != null) {
       LossBounds bounds =
           result.verdict() == Verdict.INVALID
@@ -59,15 +104,15 @@ final class FindingsChecker {
   }
 
   /** A repeated final read is further evidence, so only a single one must give the same counts. */
-  private void checkFinalRevisions(TrialResult result) {
-    for (RoundFindings version : versions) {
-      if (version.revision() == RoundFindings.FINAL_REVISION
-          && truth.getWrittenRecordingCount() == 1) {
+  private void checkSealedSegment(TrialResult result) {
+    if (truth.getWrittenRecordingCount() == 1
+        && segments.getIndex().listIds().stream()
+            .anyMatch(id -> id.kind() == SegmentId.Kind.SEALED)) {
+      for (RoundFindings round : rounds) {
         RoundFindings expected =
-            result.rounds().get(version.number() - 1).toFindings(version.finished(), List.of());
+            result.rounds().get(round.number() - 1).toFindings(round.finished(), List.of());
         TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
-            version.omitLostWrites().withRevision(0).equals(expected),
-            version + " instead of " + expected);
+            round.omitLostWrites().equals(expected), round + " instead of " + expected);
       }
     }
   }
@@ -96,11 +141,7 @@ final class FindingsChecker {
           last ? lost.subtract(expectedLost).isEmpty() : lost.equals(expectedLost),
           round + " instead of " + expectedLost);
     }
-    List<RoundFindings> running =
-        versions.stream()
-            .filter(version -> version.revision() != RoundFindings.FINAL_REVISION)
-            .toList();
-    for (RoundFindings round : RoundFindings.mergeByRound(running)) {
+    for (RoundFindings round : running) {
       if (round.number() < result.rounds().size()) {
         RoundFindings expected = withoutFinalRead.get(round.number() - 1);
         TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(

@@ -2,13 +2,11 @@ package org.lossmeter.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.Verdict;
@@ -76,10 +74,7 @@ class ShortSimulationTest {
 
   @Test
   void finalFindingOfAReplacedControllerHasTheReasonsOfTheResult() {
-    Throwable violation = catchThrowable(() -> TrialSimulation.runSeed(8_429_778));
-
-    KnownIssue.expectFailure("stale-final-finding", () -> assertThat(violation).isNull());
-    assertThat(violation).hasMessageContaining("FINDINGS_AGREE_WITH_RESULT");
+    assertThatNoException().isThrownBy(() -> TrialSimulation.runSeed(8_429_778));
   }
 
   @Test

@@ -1,4 +1,7 @@
 package org.lossmeter.simulation.trial;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.rules.history.SegmentList;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +23,6 @@ import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.rpc.RpcException;
@@ -39,7 +41,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   private AttemptProgress progress;
   private boolean faultBegan;
   private Recording committed;
-  final List<RoundFindings> roundFindings = new ArrayList<>();
+  final SegmentList segments = new SegmentList();
 
   SimulatedAgent(TrialEnvironment environment, SimulatedMachine machine) {
     this.environment = environment;
@@ -84,7 +86,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
             0,
             faultBegan,
             List.of(),
-            roundFindings.size()));
+            segments.getIndex().countIds()));
   }
 
   @Override
@@ -160,14 +162,19 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
-  public CompletableFuture<Void> recordRoundFindings(RoundFindings findings) {
-    roundFindings.add(findings);
-    return machine.writeFile();
+  public CompletableFuture<Integer> storeSegment(HistorySegment segment) {
+    int closedRoundCount = segments.addSegment(segment);
+    return machine.writeFile().thenApply(unused -> closedRoundCount);
   }
 
   @Override
-  public CompletableFuture<List<RoundFindings>> listRoundFindings() {
-    return CompletableFuture.completedFuture(List.copyOf(roundFindings));
+  public CompletableFuture<List<SegmentId>> listSegments() {
+    return CompletableFuture.completedFuture(segments.getIndex().listIds());
+  }
+
+  @Override
+  public CompletableFuture<HistorySegment> fetchSegment(SegmentId id) {
+    return CompletableFuture.completedFuture(new HistorySegment(id, segments.loadSegment(id)));
   }
 
   @Override

@@ -1,4 +1,6 @@
 package org.lossmeter.simulation.trial;
+import org.lossmeter.rules.history.UncommittedHistory;
+import org.lossmeter.rules.history.SegmentList;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +22,6 @@ import org.lossmeter.coordinator.attempt.AttemptPoll;
 import org.lossmeter.coordinator.attempt.AttemptSupervisor;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -33,7 +34,7 @@ final class SimulatedCoordinator {
   private final AttemptSupervisor supervisor;
   private final Consumer<AttemptPlan> controllerMover;
   private final Map<Endpoint, Integer> missedPollCounts = new HashMap<>();
-  private final Set<RoundFindings> findings = new LinkedHashSet<>();
+  private final SegmentList segments = new SegmentList();
   private AttemptProgress progress;
   private Recording recording;
 
@@ -88,7 +89,7 @@ final class SimulatedCoordinator {
               }
               if (status != null) {
                 statuses.put(endpoint, status);
-                findings.addAll(machine.getAgent().roundFindings);
+                segments.addAll(machine.getAgent().segments);
               }
             });
     AttemptStatus controllerStatus = statuses.get(getControllerAgent());
@@ -124,11 +125,8 @@ final class SimulatedCoordinator {
   }
 
   private Recording createInvalidRecording(Invalidity invalidity) {
-    return Recording.createInvalid(
-        AttemptInfo.of(environment.plan())
-            .createInvalidRecord(
-                invalidity.withRoundFindings(RoundFindings.mergeByRound(findings))),
-        List.of());
+    return UncommittedHistory.createRecording(
+        AttemptInfo.of(environment.plan()).createInvalidRecord(invalidity), List.of(), segments);
   }
 
   private Endpoint getControllerAgent() {

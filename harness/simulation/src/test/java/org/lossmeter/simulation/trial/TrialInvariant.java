@@ -71,6 +71,9 @@ enum TrialInvariant {
    * the recording gives without its final read. Only the last round can lose more.
    */
   FINDINGS_AGREE_WITH_RESULT,
+
+  /** After each segment, the running checker has the bounds and reasons of the whole history. */
+  RUNNING_FINDINGS_AGREE_WITH_HISTORY,
   /** Writing a recording to files and reading it back changes no round's result. */
   STORED_RECORDING_GIVES_SAME_ROUNDS;
 

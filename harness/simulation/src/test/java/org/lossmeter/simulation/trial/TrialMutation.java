@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Json;
-import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
@@ -116,8 +115,7 @@ enum TrialMutation {
   private static TrialRecord removeHarnessSteps(TrialRecord trial) {
     ObjectNode observations = Json.getMapper().valueToTree(trial.observations());
     observations.putArray("harness_steps");
-    return EvidenceSummaries.addObservations(
-        trial, Json.getMapper().convertValue(observations, Observations.class));
+    return trial.withObservations(Json.getMapper().convertValue(observations, Observations.class));
   }
 
   private static Outcomes replaceUnobservedOrigins(Recording recording) {

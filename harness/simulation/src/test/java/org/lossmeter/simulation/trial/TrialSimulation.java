@@ -1,4 +1,5 @@
 package org.lossmeter.simulation.trial;
+import org.lossmeter.rules.history.SegmentList;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.stream.Collectors;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Event;
 import org.lossmeter.recording.Recording;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -120,7 +120,7 @@ final class TrialSimulation {
         .checkResult(result, recording, ends, mutation::alterVerdict);
     new SampleChecker(scenario, failures, losses, result, this::repeatWithoutMachineFailures)
         .checkSample();
-    new FindingsChecker(truth, losses, listPublishedFindings()).checkFindings(recording, result);
+    new FindingsChecker(truth, losses, collectSegments()).checkFindings(recording, result);
     return new Summary(
         recording,
         result,
@@ -129,11 +129,10 @@ final class TrialSimulation {
         simulator.getEventCount());
   }
 
-  private List<RoundFindings> listPublishedFindings() {
-    return environment.machines().values().stream()
-        .flatMap(machine -> machine.getAgent().roundFindings.stream())
-        .distinct()
-        .toList();
+  private SegmentList collectSegments() {
+    SegmentList segments = new SegmentList();
+    environment.machines().values().forEach(machine -> segments.addAll(machine.getAgent().segments));
+    return segments;
   }
 
   /** Returns whether the result judges the last round by its own read, without the later writes. */

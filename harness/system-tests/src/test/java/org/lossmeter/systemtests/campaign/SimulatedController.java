@@ -1,4 +1,8 @@
 package org.lossmeter.systemtests.campaign;
+import org.lossmeter.recording.history.SegmentId;
+import java.util.ArrayList;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.rules.history.SyntheticHistory;
 
 import static org.awaitility.Awaitility.await;
 
@@ -19,17 +23,14 @@ import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.Phase;
-import org.lossmeter.controller.EvidenceSummaries;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
@@ -55,13 +56,15 @@ final class SimulatedController {
   private final AttemptPlan plan;
   private final Function<Endpoint, AgentApi> agents;
   private final Path recordingDirectory;
-  private int revision;
+  private final SyntheticHistory history;
+  private final List<HistorySegment> segments = new ArrayList<>();
 
   SimulatedController(
       AttemptPlan plan, Function<Endpoint, AgentApi> agents, Path recordingDirectory) {
     this.plan = plan;
     this.agents = agents;
     this.recordingDirectory = recordingDirectory;
+    history = new SyntheticHistory(plan.settings());
     publishPhase(Phase.LOAD, null);
   }
 
@@ -82,24 +85,28 @@ final class SimulatedController {
     publishPhase(Phase.ABORTED, invalidity);
   }
 
-  /** Stores on {@code recipients} that a round lost {@code lostCount} writes. */
+  /** Stores the history up to round {@code number}, which lost {@code lostCount} writes. */
   void publishRound(int number, long lostCount, Collection<Endpoint> recipients) {
     awaitStart();
-    RoundFindings findings =
-        new RoundFindings(
-                number,
-                /* finished= */ true,
-                WRITE_COUNT,
-                WRITE_COUNT,
-                0,
-                0,
-                new LossBounds(lostCount, lostCount),
-                List.of(),
-                List.of(),
-                List.of())
-            .withRevision(++revision);
-    recipients.forEach(
-        agent -> agents.apply(agent).recordRoundFindings(plan.attemptId(), findings).join());
+    while (segments.size() < number) {
+      segments.add(history.closeRound(segments.size() + 1 == number ? lostCount : 0));
+    }
+    segments.forEach(segment -> copySegment(segment, recipients));
+  }
+
+  /** Stores a loss of the first round that its closed segment may withdraw. */
+  void publishOpenRound(long lostCount) {
+    awaitStart();
+    Recording round = new SyntheticHistory(plan.settings()).closeRound(lostCount).recording();
+    copySegment(
+        new HistorySegment(new SegmentId(1, SegmentId.Kind.OPEN, 0, 0), round), plan.getAgents());
+  }
+
+  private void copySegment(HistorySegment segment, Collection<Endpoint> recipients) {
+    byte[] archive = SyntheticHistory.encodeSegment(segment);
+    for (Endpoint agent : recipients) {
+      agents.apply(agent).storeSegmentChunk(plan.attemptId(), segment.id(), 0, archive).join();
+    }
   }
 
   void beginFault() {
@@ -179,7 +186,7 @@ final class SimulatedController {
             new Marker(1, Marker.WINDOW_STEP, 0, 0),
             new Marker(1, Marker.REFERENCE_STEP, FAULT_SEQUENCE, FAULT_SEQUENCE));
     return new Recording(
-        EvidenceSummaries.addObservations(trial, createObservations()),
+        trial.withObservations(createObservations()),
         List.of(),
         outcomes,
         markers,

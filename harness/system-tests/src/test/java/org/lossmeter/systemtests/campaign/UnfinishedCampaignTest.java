@@ -98,7 +98,7 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     Files.delete(fixture.findFirstAttempt("copy").resolve("attempt.json"));
     assertRefused("copy", "no attempt.json");
 
-    FileUtils.deleteDirectory(fixture.findFirstAttempt("out").resolve("round-findings").toFile());
+    FileUtils.deleteDirectory(fixture.findFirstAttempt("out").resolve("segments").toFile());
     assertRefused("out", "progress.json shows");
   }
 
@@ -178,11 +178,11 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
-  void lossThatALaterRevisionWithdrawsDoesNotBlockTheCampaign() throws Exception {
+  void lossThatALaterSegmentWithdrawsDoesNotBlockTheCampaign() throws Exception {
     fixture.writeCampaign(1, 1, LOAD);
     LossmeterProcess campaign = startNight("out");
     SimulatedController first = awaitNextController();
-    first.publishRound(1, 7, first.getPlan().getAgents());
+    first.publishOpenRound(7);
     fixture.awaitFinding(campaign, "out");
     first.publishRound(1, 0, first.getPlan().getAgents());
     first.abortAttempt();
@@ -317,7 +317,7 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     fleet.restartAgents(/* keepFiles= */ false);
 
     try (Stream<Path> versions =
-        Files.list(fixture.findFirstAttempt("out").resolve("round-findings"))) {
+        Files.list(fixture.findFirstAttempt("out").resolve("segments"))) {
       Files.delete(versions.max(Comparator.naturalOrder()).orElseThrow());
     }
 

@@ -103,7 +103,7 @@ class AttachedClusterTest {
         startTrial("fault.steps=[" + KILL_STEP + "]", "failover.deadline=60s")) {
       trial.awaitResult(0);
 
-      JsonNode failover = trial.readJson("recording/trial.json").get("failover");
+      JsonNode failover = trial.readJson("result.json").at("/trial/failover");
       assertThat(failover.get("old_primary").asText()).isEqualTo("database-3");
       assertThat(failover.get("new_primary").asText()).isIn("database-1", "database-2");
       int primaryIndex = failover.get("new_primary").asText().equals("database-1") ? 2 : 1;

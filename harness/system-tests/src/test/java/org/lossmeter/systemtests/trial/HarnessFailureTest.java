@@ -86,7 +86,7 @@ class HarnessFailureTest {
           .contains("fault_interrupted")
           .doesNotContain("fault_missed");
       assertThat(
-              trial.readJson("recording/trial.json").at("/fault_evidence/steps/0/action").asText())
+              trial.readJson("result.json").at("/trial/fault_evidence/steps/0/action").asText())
           .isEqualTo("link-stall");
     }
   }

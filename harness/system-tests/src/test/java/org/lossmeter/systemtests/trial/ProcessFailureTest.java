@@ -132,7 +132,7 @@ class ProcessFailureTest {
 
   private static Invalidity readInvalidity(RunningTrial trial) throws IOException {
     return Json.getMapper()
-        .treeToValue(trial.readJson("recording/trial.json").get("invalidity"), Invalidity.class);
+        .treeToValue(trial.readJson("result.json").at("/trial/invalidity"), Invalidity.class);
   }
 
   static void sendSignal(String signal, long pid) throws IOException {

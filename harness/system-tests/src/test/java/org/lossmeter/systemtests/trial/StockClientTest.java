@@ -62,7 +62,7 @@ class StockClientTest {
   }
 
   private static Set<String> dumpPrimary(RunningTrial trial) throws IOException {
-    String primary = trial.readJson("recording/trial.json").at("/failover/new_primary").asText();
+    String primary = trial.readJson("result.json").at("/trial/failover/new_primary").asText();
     String address =
         trial
             .readJson("processes.json")

@@ -92,8 +92,8 @@ class VerdictTest {
           .contains(
               "processes affected: 1, none for "
                   + trial
-                      .readJson("recording/trial.json")
-                      .at("/fault_evidence/steps/0/targets/0")
+                      .readJson("result.json")
+                      .at("/trial/fault_evidence/steps/0/targets/0")
                       .asText());
     }
   }

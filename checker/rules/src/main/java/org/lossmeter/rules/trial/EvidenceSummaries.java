@@ -1,4 +1,4 @@
-package org.lossmeter.controller;
+package org.lossmeter.rules.trial;
 
 import java.util.List;
 import java.util.Optional;
@@ -13,30 +13,24 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.rules.trial.RoleHistory;
-import org.lossmeter.rules.trial.RoundRules;
-import org.lossmeter.rules.trial.StepRules;
-import org.lossmeter.rules.trial.TrialFacts;
 
 /**
  * Condenses observations into the {@code fault_evidence}, {@code failover} and {@code load} of a
- * trial.
+ * result's trial. No recording stores them.
  */
-public final class EvidenceSummaries {
+final class EvidenceSummaries {
   private EvidenceSummaries() {}
 
-  /** Returns {@code trial} with {@code observed} and its summaries. */
-  public static TrialRecord addObservations(TrialRecord trial, Observations observed) {
+  static TrialRecord addSummaries(TrialRecord trial, Observations observed) {
     return trial
         .with()
         .faultEvidence(summarizeFault(trial, observed))
         .failover(summarizeFailover(observed))
         .load(summarizeLoad(observed))
-        .observations(observed)
         .build();
   }
 
-  public static FaultEvidence summarizeFault(TrialRecord trial, Observations observations) {
+  private static FaultEvidence summarizeFault(TrialRecord trial, Observations observations) {
     TrialFacts facts = TrialFacts.of(trial, observations, new RoleHistory(observations.roles()));
     List<FaultEvidence> rounds =
         IntStream.rangeClosed(1, Math.max(1, observations.rounds().size()))
@@ -53,7 +47,7 @@ public final class EvidenceSummaries {
   }
 
   /** Describes the first round. Returns null if its old or new primary is unknown. */
-  public static @Nullable FailoverEvidence summarizeFailover(Observations observations) {
+  private static @Nullable FailoverEvidence summarizeFailover(Observations observations) {
     RoundObservation round = observations.rounds().stream().findFirst().orElse(null);
     ReadObservation read = round == null ? null : round.read();
     if (round == null || read == null) {
@@ -74,7 +68,7 @@ public final class EvidenceSummaries {
   }
 
   /** The window is that of the first round. */
-  public static LoadEvidence summarizeLoad(Observations observations) {
+  private static LoadEvidence summarizeLoad(Observations observations) {
     Optional<RoundObservation> round = observations.rounds().stream().findFirst();
     LoadObservation start = round.map(RoundObservation::windowStart).orElse(LoadObservation.ZERO);
     LoadObservation fault = round.map(RoundObservation::faultStart).orElse(start);

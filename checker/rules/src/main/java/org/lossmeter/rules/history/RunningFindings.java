@@ -1,0 +1,100 @@
+package org.lossmeter.rules.history;
+import org.lossmeter.recording.Outcomes;
+import java.util.HashMap;
+import java.util.Map;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.history.SegmentIndex;
+import org.lossmeter.recording.history.SegmentSource;
+import org.lossmeter.rules.trial.RoundWindow;
+
+/**
+ * The checker's result on the segments of a running attempt. A new segment costs the same in every
+ * round, because only its round and the previous one are judged. The restore between the two makes
+ * every node reply, so no later observation concerns an earlier round. Each read accounts for the
+ * older rows by their count. Not thread-safe.
+ */
+public final class RunningFindings {
+  private final List<SegmentId> judgedIds = new ArrayList<>();
+  private final NavigableMap<Integer, RoundFindings> findingsByRound = new TreeMap<>();
+
+  /** The acknowledged and uncovered writes that each recent round was the first to lack. */
+  private final NavigableMap<Integer, IdentitySet> absentByRound = new TreeMap<>();
+
+  /** The same for all rounds before those. */
+  private final IdentitySet absentEarlier = new IdentitySet();
+
+  /** The number of the other such writes at the end of each round. */
+  private final Map<Integer, Long> presentCountByRound = new HashMap<>();
+
+  /** Judges the segments that are new in {@code segments}, and returns the findings that changed. */
+  public List<RoundFindings> judgeNewSegments(SegmentSource segments) {
+    SegmentIndex index = segments.getIndex();
+    NavigableMap<Integer, RoundFindings> changed = new TreeMap<>();
+    for (int number = Math.max(1, judgedIds.size()); number <= index.countRounds(); number++) {
+      SegmentId id = index.findLatest(number).orElseThrow();
+      if (number > judgedIds.size() || !id.equals(judgedIds.get(number - 1))) {
+        judgeRound(segments, number).forEach(round -> changed.put(round.number(), round));
+        judgedIds.subList(number - 1, judgedIds.size()).clear();
+        judgedIds.add(id);
+      }
+    }
+    return List.copyOf(changed.values());
+  }
+
+  /** Returns the findings of each round so far, without its lost writes. */
+  public List<RoundFindings> listFindings() {
+    return List.copyOf(findingsByRound.values());
+  }
+
+  private List<RoundFindings> judgeRound(SegmentSource segments, int number) {
+    int firstJudged = Math.max(1, number - 1);
+    // This round supplies the cut and the row count at which the judged ones begin.
+    int context = firstJudged - 1;
+    int offset = Math.max(0, context - 1);
+    RoundWindow window =
+        new RoundWindow(
+            omitCountedWrites(SegmentJoin.joinRounds(segments, offset + 1, number), context),
+            presentCountByRound.getOrDefault(context, 0L));
+    for (int judged = firstJudged; judged <= number; judged++) {
+      IdentitySet absent = window.getAbsentAcks(judged - offset);
+      absentByRound.put(judged, absent);
+      presentCountByRound.put(
+          judged,
+          presentCountByRound.getOrDefault(judged - 1, 0L)
+              + window.countSentAcks(judged - offset)
+              - absent.getCardinality());
+    }
+    List<RoundFindings> findings =
+        window.listFindings().stream()
+            .map(round -> round.withNumber(round.number() + offset))
+            .filter(round -> round.number() >= firstJudged)
+            .toList();
+    findingsByRound.tailMap(firstJudged).clear();
+    findings.forEach(round -> findingsByRound.put(round.number(), round.omitLostWrites()));
+    return findings;
+  }
+
+  /**
+   * A write counts in the first round that lacks it. The context round's set stays apart from {@link
+   * #absentEarlier}, because subtracting a set takes constant time only if it precedes the writes.
+   */
+  private Recording omitCountedWrites(Recording joined, int context) {
+    absentByRound.headMap(context).values().forEach(absentEarlier::addRanges);
+    absentByRound.headMap(context).clear();
+    Outcomes outcomes = joined.outcomes();
+    return joined.withOutcomes(
+        outcomes.selectWrites(
+            outcomes
+                .getIssued()
+                .subtract(absentEarlier)
+                .subtract(absentByRound.getOrDefault(context, new IdentitySet()))));
+  }
+}

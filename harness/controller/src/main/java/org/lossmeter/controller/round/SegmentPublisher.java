@@ -1,0 +1,131 @@
+package org.lossmeter.controller.round;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.AgentGroup;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
+
+/**
+ * Copies the rounds' history to the agents, in case the attempt ends without a recording. Each
+ * future completes once every reachable agent has the segment, and those of all earlier rounds.
+ */
+final class SegmentPublisher {
+  /** After this time a read is published without the evidence of a silent machine. */
+  private static final Duration EVIDENCE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final TrialContext context;
+  private final SegmentBuilder builder;
+  private final IntSupplier finishedRoundCount;
+  private final IntFunction<SegmentBuilder.Input> rounds;
+
+  /** The agents that are being sent the segments of earlier rounds. */
+  private final Set<AgentPort> laggingAgents = new HashSet<>();
+
+  private int segmentCount;
+
+  /** {@code rounds} describes a finished round, or the one after them, by its number. */
+  SegmentPublisher(
+      TrialContext context,
+      SegmentBuilder builder,
+      IntSupplier finishedRoundCount,
+      IntFunction<SegmentBuilder.Input> rounds) {
+    this.context = context;
+    this.builder = builder;
+    this.finishedRoundCount = finishedRoundCount;
+    this.rounds = rounds;
+  }
+
+  /** Publishes the last finished round. The ledger has decided its read and its roles. */
+  CompletableFuture<?> publishClosedRound() {
+    int number = finishedRoundCount.getAsInt();
+    return awaitEvidence(context.events().fetchWorkerEvents())
+        .thenCompose(complete -> buildSegment(number, SegmentId.Kind.CLOSED))
+        .thenCompose(this::copySegment);
+  }
+
+  /** Publishes the unfinished round as it is, and waits for no decision of the ledger. */
+  CompletableFuture<?> publishOpenRound() {
+    return buildOpenSegment().thenCompose(this::copySegment);
+  }
+
+  /**
+   * Publishes the unfinished round with what decides whether its intermediate reads count.
+   *
+   * @param stepEffects completes when the round's steps have their agents' effects
+   */
+  CompletableFuture<?> publishIntermediateReads(CompletableFuture<?> stepEffects) {
+    CompletableFuture<Void> evidence =
+        CompletableFuture.allOf(context.events().fetchWorkerEvents(), stepEffects);
+    return awaitEvidence(evidence)
+        .thenCompose(
+            complete ->
+                complete
+                    ? publishWithSavedRoles()
+                    : CompletableFuture.allOf(
+                        publishWithSavedRoles(),
+                        evidence.thenCompose(unused -> publishWithSavedRoles())));
+  }
+
+  /** No successor then has fewer roles for a published read. */
+  private CompletableFuture<Void> publishWithSavedRoles() {
+    return buildOpenSegment()
+        .thenCombine(context.monitor().saveObservations(), (segment, unused) -> segment)
+        .thenCompose(segment -> CompletableFuture.allOf(copySegment(segment)));
+  }
+
+  /** Returns whether {@code evidence} completed in time. */
+  private CompletableFuture<Boolean> awaitEvidence(CompletableFuture<?> evidence) {
+    return context
+        .timers()
+        .awaitReply(evidence, EVIDENCE_TIMEOUT)
+        .handle((unused, timeout) -> timeout == null);
+  }
+
+  private CompletableFuture<HistorySegment> buildOpenSegment() {
+    return buildSegment(finishedRoundCount.getAsInt() + 1, SegmentId.Kind.OPEN);
+  }
+
+  private CompletableFuture<HistorySegment> buildSegment(int number, SegmentId.Kind kind) {
+    return builder.buildSegment(
+        new SegmentId(number, kind, context.log().getGeneration(), ++segmentCount),
+        rounds.apply(number));
+  }
+
+  private CompletableFuture<?> copySegment(HistorySegment segment) {
+    return context
+        .agents()
+        .callAll(
+            agent ->
+                agent
+                    .storeSegment(segment)
+                    .thenCompose(closedCount -> catchUp(agent, closedCount, segment.id().round())));
+  }
+
+  /** An agent lacks earlier rounds if it was unreachable, or the controller has moved to it. */
+  private CompletableFuture<Void> catchUp(AgentPort agent, int closedCount, int endRound) {
+    if (closedCount + 1 >= endRound || !laggingAgents.add(agent)) {
+      return Futures.createCompleted();
+    }
+    return copyClosedRounds(agent, closedCount + 1, endRound)
+        .whenComplete((unused, failure) -> laggingAgents.remove(agent));
+  }
+
+  private CompletableFuture<Void> copyClosedRounds(AgentPort agent, int number, int endRound) {
+    if (number >= endRound) {
+      return Futures.createCompleted();
+    }
+    return buildSegment(number, SegmentId.Kind.CLOSED)
+        .thenCompose(
+            segment ->
+                context.timers().awaitReply(agent.storeSegment(segment), AgentGroup.REPLY_TIMEOUT))
+        .thenCompose(count -> copyClosedRounds(agent, Math.max(number, count) + 1, endRound));
+  }
+}
