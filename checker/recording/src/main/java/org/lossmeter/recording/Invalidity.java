@@ -1,9 +1,9 @@
 package org.lossmeter.recording;
-import io.soabase.recordbuilder.core.RecordBuilder;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,7 +29,8 @@ public record Invalidity(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean afterFinalRead,
     @Nullable Integer firstDisturbedRound,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Integer> disturbedRounds) implements InvalidityBuilder.With {
+        List<Integer> disturbedRounds)
+    implements InvalidityBuilder.With {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause implements SnakeCaseLabeled {
     /** The coordinator was cancelled or exited. */

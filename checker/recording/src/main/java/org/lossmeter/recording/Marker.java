@@ -1,6 +1,6 @@
 package org.lossmeter.recording;
-import java.util.regex.Pattern;
 
+import java.util.regex.Pattern;
 import org.lossmeter.common.fact.ReferenceStep;
 
 /**

@@ -126,7 +126,9 @@ public final class Outcomes {
             groups.computeIfAbsent(group, unused -> new IdentitySet()).addRanges(identities));
     added.acksByOrigin.forEach(
         (origin, identities) ->
-            acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).addRanges(identities));
+            acksByOrigin
+                .computeIfAbsent(origin, unused -> new IdentitySet())
+                .addRanges(identities));
   }
 
   /** Returns a copy that holds only the writes of {@code selection}. */

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * What the checker finds in one round of a running or invalid attempt. It never shows that the round
- * was clean.
+ * What the checker finds in one round of a running or invalid attempt. It never shows that the
+ * round was clean.
  *
  * @param finished whether the settled primary was read
  * @param issued the round's writes up to its last read; likewise {@code acknowledged}
@@ -24,7 +24,8 @@ public record RoundFindings(
     LossBounds lossBounds,
     List<Reason> reasons,
     List<String> reasonDetails,
-    List<IdentityRange> lostWrites) implements RoundFindingsBuilder.With {
+    List<IdentityRange> lostWrites)
+    implements RoundFindingsBuilder.With {
   public RoundFindings {
     Objects.requireNonNull(lossBounds, "lossBounds");
     lostWrites = List.copyOf(lostWrites);
@@ -51,5 +52,4 @@ public record RoundFindings(
   public boolean hasFinding() {
     return lossBounds.upper() > 0 || !reasons.isEmpty();
   }
-
 }

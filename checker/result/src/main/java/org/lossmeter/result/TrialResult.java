@@ -165,8 +165,7 @@ public record TrialResult(
 
   public static TrialResult createInvalid(
       Invalidity invalidity, @Nullable TrialRecord trial, List<RoundFindings> roundFindings) {
-    LossBounds roundLoss =
-        RoundFindings.sumLossBounds(roundFindings);
+    LossBounds roundLoss = RoundFindings.sumLossBounds(roundFindings);
     List<Reason> reasons = List.of(invalidity.reason());
     List<String> details = List.of(invalidity.detail());
     return new TrialResult(

@@ -1,6 +1,4 @@
 package org.lossmeter.agent;
-import org.lossmeter.recording.history.HistorySegment;
-import org.lossmeter.rules.history.SyntheticHistory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.Phase;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.rules.history.SyntheticHistory;
 
 class MetricsServerTest extends AgentFixture {
   @Test

@@ -1,5 +1,4 @@
 package org.lossmeter.control;
-import org.lossmeter.recording.history.SegmentId;
 
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;

@@ -1,5 +1,4 @@
 package org.lossmeter.control;
-import org.lossmeter.recording.history.SegmentId;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.file.PlantedLog;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.rpc.RpcClient;
 
 /** A connection to one agent, with the transfers that take several calls. Thread-safe. */
@@ -106,7 +106,9 @@ public final class AgentClient implements AutoCloseable {
         });
   }
 
-  /** Uploads and closes the {@code archive} of a segment. See {@link AgentApi#storeSegmentChunk}. */
+  /**
+   * Uploads and closes the {@code archive} of a segment. See {@link AgentApi#storeSegmentChunk}.
+   */
   public CompletableFuture<Integer> storeSegment(
       String attemptId, SegmentId id, InputStream archive) {
     return BlockingTasks.callAsync(
@@ -115,7 +117,8 @@ public final class AgentClient implements AutoCloseable {
             for (long offset = 0; true; offset += FileTransfer.CHUNK_BYTES) {
               byte[] chunk = archive.readNBytes(FileTransfer.CHUNK_BYTES);
               int closedRoundCount =
-                  awaitReply(transferClient.getProxy().storeSegmentChunk(attemptId, id, offset, chunk));
+                  awaitReply(
+                      transferClient.getProxy().storeSegmentChunk(attemptId, id, offset, chunk));
               if (chunk.length < FileTransfer.CHUNK_BYTES) {
                 return closedRoundCount;
               }

@@ -45,8 +45,7 @@ public final class SegmentStore implements SegmentSource {
   }
 
   /** Writes a part of a segment's archive, and adds the segment after a short part. */
-  public synchronized void storeChunk(SegmentId id, long offset, byte[] chunk)
-      throws IOException {
+  public synchronized void storeChunk(SegmentId id, long offset, byte[] chunk) throws IOException {
     if (!index.isNeeded(id)) {
       return;
     }

@@ -1,6 +1,4 @@
 package org.lossmeter.controller;
-import org.lossmeter.controller.port.AgentPort;
-import org.lossmeter.recording.history.SegmentId;
 
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.cluster.FinalRead;
 import org.lossmeter.controller.cluster.PrimaryRead;
+import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.controller.round.Round;
@@ -20,6 +19,7 @@ import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -116,9 +116,7 @@ final class RecordingPhase {
   }
 
   private TrialRecord createRecord(
-      SealEvidence seal,
-      PrimaryRead.Result<FinalRead> read,
-      List<RoleObservation> roles) {
+      SealEvidence seal, PrimaryRead.Result<FinalRead> read, List<RoleObservation> roles) {
     FinalRead finalRead = Objects.requireNonNullElse(read.value(), new FinalRead(false, List.of()));
     TrialRecords records = new TrialRecords(context, setup.servers());
     Observations observations =

@@ -1,7 +1,4 @@
 package org.lossmeter.report;
-import org.lossmeter.rules.history.UncommittedHistory;
-import org.lossmeter.rules.history.SyntheticHistory;
-import org.lossmeter.rules.history.SegmentList;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +21,9 @@ import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.StepEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.rules.history.SegmentList;
+import org.lossmeter.rules.history.SyntheticHistory;
+import org.lossmeter.rules.history.UncommittedHistory;
 import org.lossmeter.settings.TrialSettings;
 
 /** Kinds of synthetic attempt. Client {@code n} has the rate of Zipf rank {@code n}. */
@@ -135,8 +135,7 @@ enum SyntheticAttempt {
           new Invalidity(Reason.valueOf(name()), "synthetic failure");
       case SETUP_FAILED -> failure.markBeforeFault();
       case INTERRUPTED, AGENT_LOST -> failure.withCause(Invalidity.Cause.valueOf(name()));
-      case AGENT_LOST_AFTER_LOSS ->
-          failure.withCause(Invalidity.Cause.AGENT_LOST);
+      case AGENT_LOST_AFTER_LOSS -> failure.withCause(Invalidity.Cause.AGENT_LOST);
       case TIMED_OUT -> failure;
       default -> null;
     };

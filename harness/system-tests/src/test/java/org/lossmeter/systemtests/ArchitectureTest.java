@@ -34,7 +34,7 @@ import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.RowCollector;
 
 class ArchitectureTest {
-  private static final JavaClasses CLASSES =
+  static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .withImportOption(location -> !location.contains("-tests.jar"))

@@ -1,6 +1,4 @@
 package org.lossmeter.oracle.check;
-import java.util.ArrayList;
-import java.util.HashMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -8,6 +6,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.oracle.OracleJson;

@@ -1,13 +1,13 @@
 package org.lossmeter.rules.history;
-import org.lossmeter.recording.Outcomes;
-import java.util.HashMap;
-import java.util.Map;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
@@ -34,7 +34,9 @@ public final class RunningFindings {
   /** The number of the other such writes at the end of each round. */
   private final Map<Integer, Long> presentCountByRound = new HashMap<>();
 
-  /** Judges the segments that are new in {@code segments}, and returns the findings that changed. */
+  /**
+   * Judges the segments that are new in {@code segments}, and returns the findings that changed.
+   */
   public List<RoundFindings> judgeNewSegments(SegmentSource segments) {
     SegmentIndex index = segments.getIndex();
     NavigableMap<Integer, RoundFindings> changed = new TreeMap<>();
@@ -83,8 +85,9 @@ public final class RunningFindings {
   }
 
   /**
-   * A write counts in the first round that lacks it. The context round's set stays apart from {@link
-   * #absentEarlier}, because subtracting a set takes constant time only if it precedes the writes.
+   * A write counts in the first round that lacks it. The context round's set stays apart from
+   * {@link #absentEarlier}, because subtracting a set takes constant time only if it precedes the
+   * writes.
    */
   private Recording omitCountedWrites(Recording joined, int context) {
     absentByRound.headMap(context).values().forEach(absentEarlier::addRanges);

@@ -1,6 +1,4 @@
 package org.lossmeter.rules.history;
-import org.lossmeter.common.EventKinds;
-import org.lossmeter.recording.observation.RestoreObservation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
@@ -16,6 +15,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.history.SegmentSource;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 
@@ -66,7 +66,8 @@ final class SegmentJoin {
     segment
         .markers()
         .streamMarkers()
-        .map(marker -> reads.containsKey(marker.step()) ? marker : marker.moveToRound(rounds.size()))
+        .map(
+            marker -> reads.containsKey(marker.step()) ? marker : marker.moveToRound(rounds.size()))
         .forEach(markers::addMarker);
     return segment;
   }

@@ -55,7 +55,8 @@ public final class UncommittedHistory {
     Set<Event> known =
         recorded.stream().map(event -> event.withMillis(0)).collect(Collectors.toSet());
     return Stream.concat(
-            recorded.stream(), fetched.stream().filter(event -> !known.contains(event.withMillis(0))))
+            recorded.stream(),
+            fetched.stream().filter(event -> !known.contains(event.withMillis(0))))
         .toList();
   }
 }

@@ -111,16 +111,22 @@ final class LegacyFindings {
   /** Merges the versions that a coordinator copied to {@code directory}, which may be missing. */
   static List<RoundFindings> readFindings(Path directory) throws IOException {
     List<Findings> versions = new ArrayList<>();
-    if (Files.isDirectory(directory)) {
-      try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.sorted().toList()) {
-          if (VERSION_FILE_NAME.matcher(file.getFileName().toString()).matches()) {
-            versions.add(Json.fromBytes(Files.readAllBytes(file), Findings.class));
-          }
-        }
-      }
+    for (Path file : listVersionFiles(directory)) {
+      versions.add(Json.fromBytes(Files.readAllBytes(file), Findings.class));
     }
     return mergeVersions(versions, List.of());
+  }
+
+  static List<Path> listVersionFiles(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> VERSION_FILE_NAME.matcher(file.getFileName().toString()).matches())
+          .sorted()
+          .toList();
+    }
   }
 
   private static List<RoundFindings> mergeVersions(

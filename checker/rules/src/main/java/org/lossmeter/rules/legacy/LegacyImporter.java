@@ -107,10 +107,10 @@ public final class LegacyImporter {
             .orElse(result));
   }
 
-  /** Returns whether {@link #importUnfinishedAttempt} has a result. */
-  public static boolean hasUnfinishedFindings(Path attemptDirectory) throws IOException {
-    return !LegacyFindings.readFindings(attemptDirectory.resolve("round-findings")).isEmpty()
-        || readUnrecordedLoss(attemptDirectory).isPresent();
+  /** Returns the number of files from which {@link #importUnfinishedAttempt} takes its result. */
+  public static int countFindingFiles(Path attemptDirectory) throws IOException {
+    return LegacyFindings.listVersionFiles(attemptDirectory.resolve("round-findings")).size()
+        + (readUnrecordedLoss(attemptDirectory).isPresent() ? 1 : 0);
   }
 
   public LegacyRecount getRecount() {

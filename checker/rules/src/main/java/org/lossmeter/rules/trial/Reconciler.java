@@ -70,7 +70,8 @@ public final class Reconciler {
         TrialResult.MAX_LISTED_RANGES / rounds.recording.trial().countPlannedRounds();
     UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes, olderAckCount);
     List<RoundFindings> findings = new ArrayList<>();
-    for (Round round : decideRounds(rounds, classes, new AnomalyFinder(rounds, classes), unverified)) {
+    for (Round round :
+        decideRounds(rounds, classes, new AnomalyFinder(rounds, classes), unverified)) {
       findings.add(
           round.toFindings(
               rounds.isFinished(round.number()),

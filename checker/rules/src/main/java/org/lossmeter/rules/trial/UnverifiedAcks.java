@@ -31,7 +31,10 @@ final class UnverifiedAcks {
   private final long olderAckCount;
   private final IdentitySet firstRoundWrites;
 
-  /** {@code olderAckCount} present acks precede the first of {@code rounds}; see {@link RoundWindow}. */
+  /**
+   * {@code olderAckCount} present acks precede the first of {@code rounds}; see {@link
+   * RoundWindow}.
+   */
   UnverifiedAcks(Rounds rounds, Classification classes, long olderAckCount) {
     this.olderAckCount = olderAckCount;
     firstRoundWrites =
@@ -61,7 +64,11 @@ final class UnverifiedAcks {
         }
       }
       PrimaryRules rules =
-          new PrimaryRules(rounds, number, absent.union(undecided), undecided.isEmpty() ? counted : counted.union(undecided));
+          new PrimaryRules(
+              rounds,
+              number,
+              absent.union(undecided),
+              undecided.isEmpty() ? counted : counted.union(undecided));
 
       for (PrimaryRules.Unverified primary : rules.listUnverified()) {
         if (sentByRound == null) {
@@ -110,7 +117,8 @@ final class UnverifiedAcks {
         countWithOlderAcks(IdentitySet.unionAll(selected.stream().map(Entry::writes).toList())),
         selected.stream()
             .mapToLong(
-                entry -> Math.min(countWithOlderAcks(entry.writes()), entry.primary().maxLackedCount()))
+                entry ->
+                    Math.min(countWithOlderAcks(entry.writes()), entry.primary().maxLackedCount()))
             .sum());
   }
 

@@ -1,8 +1,4 @@
 package org.lossmeter.rules.campaign;
-import org.lossmeter.recording.Recording;
-import org.lossmeter.rules.history.UncommittedHistory;
-import org.lossmeter.rules.history.SyntheticHistory;
-import org.lossmeter.rules.history.SegmentList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +18,7 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
@@ -30,6 +27,9 @@ import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.history.SegmentList;
+import org.lossmeter.rules.history.SyntheticHistory;
+import org.lossmeter.rules.history.UncommittedHistory;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.RoundsBuilder;
 
@@ -83,7 +83,8 @@ class RoundCampaignTest {
     if (recorded) {
       builder.finishRound(builder.createRows(builder.injectFault()), false);
     } else {
-      segments.addSegment(new SyntheticHistory(builder.build(ReadRows.empty()).trial().settings()).closeRound(10));
+      segments.addSegment(
+          new SyntheticHistory(builder.build(ReadRows.empty()).trial().settings()).closeRound(10));
     }
     Recording recording = builder.build(ReadRows.empty());
     addTrial(

@@ -1,24 +1,21 @@
 package org.lossmeter.rules.history;
-import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.rules.trial.InvalidityRules;
-import org.lossmeter.result.TrialResult;
-import org.lossmeter.recording.Outcomes;
-import java.util.Map;
-import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.Event;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
@@ -28,6 +25,9 @@ import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.trial.InvalidityRules;
 
 class RunningFindingsTest {
   private final SyntheticHistory history = new SyntheticHistory();
@@ -85,7 +85,11 @@ class RunningFindingsTest {
               ReadObservation read = round.read();
               return round.withRead(
                   new ReadObservation(
-                      read.node(), read.startMillis(), read.endMillis(), read.name(), read.since()));
+                      read.node(),
+                      read.startMillis(),
+                      read.endMillis(),
+                      read.name(),
+                      read.since()));
             }));
 
     RoundFindings last = running.listFindings().get(20);
@@ -167,7 +171,8 @@ class RunningFindingsTest {
         recording.withTrial(
             recording
                 .trial()
-                .withObservations(observed.withRounds(List.of(change.apply(observed.getRound(1)))))));
+                .withObservations(
+                    observed.withRounds(List.of(change.apply(observed.getRound(1)))))));
   }
 
   private Work measureNextRound() {

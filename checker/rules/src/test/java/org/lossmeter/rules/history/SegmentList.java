@@ -1,11 +1,10 @@
 package org.lossmeter.rules.history;
-import org.lossmeter.recording.Invalidity;
-import org.lossmeter.result.TrialResult;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
@@ -13,6 +12,7 @@ import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.history.SegmentIndex;
 import org.lossmeter.recording.history.SegmentSource;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.rules.trial.Reconciler;
 

@@ -1,11 +1,9 @@
 package org.lossmeter.rules.history;
-import org.lossmeter.recording.observation.LoadObservation;
-import org.lossmeter.recording.RecordingArchive;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +13,14 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RecordingArchive;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.TrialRecordBuilder;
 import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
@@ -76,8 +76,7 @@ public final class SyntheticHistory {
             number == 1 ? null : verified.countOlderRows(complete, 0));
     verified = verified.addRound(rows, createRange(1, lastSequence));
     List<Marker> markers = new ArrayList<>();
-    addMarkers(
-        markers, Marker.qualifyStep(number, "fault"), lastSequence - WRITES_PER_ROUND / 2);
+    addMarkers(markers, Marker.qualifyStep(number, "fault"), lastSequence - WRITES_PER_ROUND / 2);
     addMarkers(markers, read.name(), lastSequence);
     return new HistorySegment(
         new SegmentId(number, SegmentId.Kind.CLOSED, 0, number),

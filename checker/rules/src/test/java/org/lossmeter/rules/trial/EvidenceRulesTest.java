@@ -611,8 +611,6 @@ class EvidenceRulesTest {
             null,
             List.of(),
             deliveryMillis,
-            false,
-            List.of(),
             harness,
             samples.build());
     JsonNode settings =

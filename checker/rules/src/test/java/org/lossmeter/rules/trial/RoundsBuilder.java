@@ -313,7 +313,8 @@ public final class RoundsBuilder {
             intermediateReads,
             null,
             List.of(),
-            Map.of(), null,
+            Map.of(),
+            null,
             SamplesBuilder.STEADY));
     intermediateReads.clear();
     step = null;

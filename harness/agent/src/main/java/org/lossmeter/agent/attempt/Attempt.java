@@ -1,6 +1,4 @@
 package org.lossmeter.agent.attempt;
-import org.lossmeter.rules.history.RunningFindings;
-import org.lossmeter.recording.history.SegmentId;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +30,8 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.rules.history.RunningFindings;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -268,7 +268,8 @@ public final class Attempt {
   }
 
   /** See {@link org.lossmeter.control.AgentApi#storeSegmentChunk}. */
-  public synchronized int storeSegmentChunk(SegmentId id, long offset, byte[] chunk) throws IOException {
+  public synchronized int storeSegmentChunk(SegmentId id, long offset, byte[] chunk)
+      throws IOException {
     files.getSegments().storeChunk(id, offset, chunk);
     changes.recordChange();
     return files.getSegments().getIndex().countClosedRounds();

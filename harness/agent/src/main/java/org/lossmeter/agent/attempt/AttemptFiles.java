@@ -1,5 +1,4 @@
 package org.lossmeter.agent.attempt;
-import org.lossmeter.control.SegmentStore;
 
 import java.io.File;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.lossmeter.control.FileArea;
 import org.lossmeter.control.FileTransfer;
 import org.lossmeter.control.FinalRows;
 import org.lossmeter.control.KeptData;
+import org.lossmeter.control.SegmentStore;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.storage.PowerSupply;
 import org.slf4j.LoggerFactory;

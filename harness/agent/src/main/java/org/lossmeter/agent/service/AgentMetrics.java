@@ -79,7 +79,8 @@ public final class AgentMetrics {
   private void addRounds(String name, ToLongFunction<RoundFindings> metric) {
     Map<Labels, Number> samples = new HashMap<>();
     roundsByAttempt.forEach(
-        (id, rounds) -> samples.put(Labels.of("attempt", id), rounds.stream().mapToLong(metric).sum()));
+        (id, rounds) ->
+            samples.put(Labels.of("attempt", id), rounds.stream().mapToLong(metric).sum()));
     addFamily(name, samples);
   }
 

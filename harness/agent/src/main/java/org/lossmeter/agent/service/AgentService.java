@@ -1,5 +1,4 @@
 package org.lossmeter.agent.service;
-import org.lossmeter.recording.history.SegmentId;
 
 import static org.lossmeter.process.BlockingTasks.callAsync;
 import static org.lossmeter.process.BlockingTasks.runAsync;
@@ -41,6 +40,7 @@ import org.lossmeter.control.RunClaim;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttachedCluster;

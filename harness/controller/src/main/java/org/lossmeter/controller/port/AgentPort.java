@@ -1,7 +1,4 @@
 package org.lossmeter.controller.port;
-import org.lossmeter.recording.history.SegmentIndex;
-import org.lossmeter.recording.history.SegmentId;
-import org.lossmeter.recording.history.HistorySegment;
 
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +8,9 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.process.Uptime;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.history.SegmentIndex;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 

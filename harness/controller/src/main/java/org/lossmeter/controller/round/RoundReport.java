@@ -24,7 +24,8 @@ public record RoundReport(
     List<UnplannedFault> unplannedFaults,
     List<RoundRead> reads) {
   /** A round that has not begun. */
-  static final RoundReport NONE = new RoundReport(RoundObservation.NONE, false, List.of(), List.of());
+  static final RoundReport NONE =
+      new RoundReport(RoundObservation.NONE, false, List.of(), List.of());
 
   /** In a finished round, that is the read of the settled primary. */
   RoundRead getLastRead() {

@@ -1,13 +1,8 @@
 package org.lossmeter.controller.round;
-import org.lossmeter.controller.cluster.ClusterSetup;
-import org.lossmeter.controller.TrialRecords;
-import org.lossmeter.settings.Role;
-import java.util.Map;
-import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.Event;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +12,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.TrialRecords;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.fault.PromotionTerms;
 import org.lossmeter.controller.log.LogKey;
@@ -31,6 +30,7 @@ import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.RoundSchedule;
 
 /**
@@ -89,7 +89,10 @@ public final class RoundSequence {
 
   /** Adopts the rounds of earlier controllers. */
   public RoundSequence(
-      TrialContext context, RecordingPort recording, ClusterSetup.Result setup, HarnessFaults harnessFaults) {
+      TrialContext context,
+      RecordingPort recording,
+      ClusterSetup.Result setup,
+      HarnessFaults harnessFaults) {
     this.context = context;
     this.harnessFaults = harnessFaults;
     LedgerEvidence evidence =
@@ -98,7 +101,8 @@ public final class RoundSequence {
     this.segments =
         new SegmentPublisher(
             context,
-            new SegmentBuilder(context, new TrialRecords(context, setup.servers()), evidence, harnessFaults),
+            new SegmentBuilder(
+                context, new TrialRecords(context, setup.servers()), evidence, harnessFaults),
             finishedRounds::size,
             this::describeRound);
     this.restoreLog = new RestoreLog(context);
@@ -352,7 +356,8 @@ public final class RoundSequence {
     context.progress().setRound(number, context.plan().settings().fault().count());
     context.progress().setActivity("restoring the cluster");
     ClusterRestore restore =
-        new ClusterRestore(context, restoreLog, number, round, reader.getPreviousCursor(), segments);
+        new ClusterRestore(
+            context, restoreLog, number, round, reader.getPreviousCursor(), segments);
     return decideOrEnd(
         restore.restoreCluster(),
         getRestoreKey(),

@@ -1,11 +1,7 @@
 package org.lossmeter.controller.shell;
-import org.lossmeter.recording.RecordingArchive;
-import org.lossmeter.process.BlockingTasks;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.lossmeter.recording.history.SegmentId;
-import org.lossmeter.recording.history.HistorySegment;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +13,11 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
+import org.lossmeter.recording.RecordingArchive;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 

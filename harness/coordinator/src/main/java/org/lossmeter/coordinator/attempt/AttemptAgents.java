@@ -1,5 +1,4 @@
 package org.lossmeter.coordinator.attempt;
-import org.lossmeter.recording.history.SegmentId;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;

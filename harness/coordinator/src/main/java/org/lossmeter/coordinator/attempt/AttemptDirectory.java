@@ -1,8 +1,4 @@
 package org.lossmeter.coordinator.attempt;
-import org.lossmeter.common.UsageException;
-import org.lossmeter.rules.legacy.LegacyImporter;
-import org.lossmeter.rules.history.UncommittedHistory;
-import org.lossmeter.control.SegmentStore;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +9,9 @@ import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.control.SegmentStore;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
@@ -24,6 +22,8 @@ import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.history.UncommittedHistory;
+import org.lossmeter.rules.legacy.LegacyImporter;
 import org.lossmeter.rules.trial.InvalidityRules;
 
 /**
@@ -37,15 +37,13 @@ public record AttemptDirectory(Path path) {
 
   /** Returns whether a coordinator has stored a segment, or the reason for an abort. */
   public boolean hasFindings() throws IOException {
-    return countSegments() > 0
-        || readAbort().isPresent()
-        || LegacyImporter.hasUnfinishedFindings(path);
+    return countSegments() > 0 || readAbort().isPresent();
   }
 
-  /** Returns the number of stored history segments; 0 once they are being deleted. */
+  /** Counts the stored segments, or an earlier format's findings; 0 once they are being deleted. */
   public int countSegments() throws IOException {
     try {
-      return new SegmentStore(path).getIndex().countIds();
+      return new SegmentStore(path).getIndex().countIds() + LegacyImporter.countFindingFiles(path);
     } catch (IOException | UncheckedIOException e) {
       if (TrialFiles.hasOutcome(path)) {
         return 0;
@@ -74,13 +72,14 @@ public record AttemptDirectory(Path path) {
   /** Writes the recording of an attempt whose controller committed none. */
   public void writeInvalidRecording(AttemptInfo info, Invalidity invalidity, List<Event> events)
       throws IOException {
-    if (LegacyImporter.hasUnfinishedFindings(path)) {
+    if (LegacyImporter.countFindingFiles(path) > 0) {
       throw new UsageException(
           path + " has findings of an earlier release, and only that release can finish it");
     }
     Path staged = createStagingPath();
     RecordingWriter.commit(
-        staged, RecordingWriter.writeFiles(createInvalidRecording(info, invalidity, events), staged));
+        staged,
+        RecordingWriter.writeFiles(createInvalidRecording(info, invalidity, events), staged));
     installRecording(staged);
   }
 

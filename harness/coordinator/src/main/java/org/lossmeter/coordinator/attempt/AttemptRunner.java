@@ -171,7 +171,9 @@ public final class AttemptRunner {
     return state.segments.getFindings().rounds();
   }
 
-  /** Returns the number of segments behind {@link #listRoundFindings}, or behind an earlier call. */
+  /**
+   * Returns the number of segments behind {@link #listRoundFindings}, or behind an earlier call.
+   */
   public int countSegments() {
     return state.segments.getFindings().segmentCount();
   }

@@ -1,5 +1,4 @@
 package org.lossmeter.coordinator.attempt;
-import org.lossmeter.recording.TrialRecord;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
@@ -50,7 +50,8 @@ public final class LateFindings {
       }
     }
     AttemptInfo info = AttemptInfo.of(stored.plan());
-    TrialRecord extended = directory.createInvalidRecording(info, reason, recording.events()).trial();
+    TrialRecord extended =
+        directory.createInvalidRecording(info, reason, recording.events()).trial();
     if (Objects.equals(extended.invalidity(), recorded)
         && Objects.equals(extended.observations(), recording.trial().observations())) {
       return Optional.empty();

@@ -38,7 +38,9 @@ final class SegmentCopier {
   private @Nullable SegmentStore store;
   private volatile Findings findings = new Findings(List.of(), 0);
 
-  /** The findings of each round, without its lost writes, that {@code segmentCount} segments give. */
+  /**
+   * The findings of each round, without its lost writes, that {@code segmentCount} segments give.
+   */
   record Findings(List<RoundFindings> rounds, int segmentCount) {}
 
   SegmentCopier(Path attemptDirectory, AttemptAgents agents) {

@@ -1,13 +1,7 @@
 package org.lossmeter.coordinator.attempt;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.lossmeter.recording.DamagedRecordingException;
-import org.lossmeter.recording.Recording;
-import org.lossmeter.control.SegmentStore;
-import org.lossmeter.rules.history.SyntheticHistory;
-import org.lossmeter.recording.history.HistorySegment;
-import org.lossmeter.recording.history.SegmentId;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,10 +9,16 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.control.SegmentStore;
+import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.history.SyntheticHistory;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
@@ -80,7 +80,8 @@ class RoundLossTest {
 
   /** Each call opens the store anew, as a restarted process does. */
   private void storeSegment(HistorySegment segment) throws IOException {
-    new SegmentStore(directory).storeChunk(segment.id(), 0, SyntheticHistory.encodeSegment(segment));
+    new SegmentStore(directory)
+        .storeChunk(segment.id(), 0, SyntheticHistory.encodeSegment(segment));
   }
 
   private TrialResult interruptAttempt() throws IOException {

@@ -1,7 +1,4 @@
 package org.lossmeter.simulation.controller;
-import org.lossmeter.recording.history.HistorySegment;
-import org.lossmeter.recording.history.SegmentId;
-import org.lossmeter.rules.history.SegmentList;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -22,9 +19,12 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.process.Uptime;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;

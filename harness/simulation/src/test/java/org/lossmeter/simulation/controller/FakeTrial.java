@@ -1,5 +1,4 @@
 package org.lossmeter.simulation.controller;
-import org.lossmeter.rules.trial.TrialConclusions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +41,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.AdmissionRule;
 import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.rules.trial.RoundLoad;
+import org.lossmeter.rules.trial.TrialConclusions;
 import org.lossmeter.rules.trial.TrialFacts;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;

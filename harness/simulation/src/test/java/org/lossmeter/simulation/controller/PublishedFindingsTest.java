@@ -1,6 +1,4 @@
 package org.lossmeter.simulation.controller;
-import org.lossmeter.recording.observation.UnplannedFault;
-import org.lossmeter.rules.trial.FinalLoss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +22,8 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.FinalLoss;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Each kill promotes the next node after 3 s, the first at 13 s. The log is not linear. */
@@ -97,7 +97,8 @@ class PublishedFindingsTest {
 
     assertThat(trial.readNodes).containsOnly("database-2");
     assertThat(listRounds().get(0).finished()).isTrue();
-    assertThat(trial.agent.segments.listFindingsOfEachPrefix()).allMatch(round -> round.lostWrites().isEmpty());
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix())
+        .allMatch(round -> round.lostWrites().isEmpty());
   }
 
   @Test

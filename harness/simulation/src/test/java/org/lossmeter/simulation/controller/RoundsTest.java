@@ -288,8 +288,7 @@ class RoundsTest {
         .hasSize(restoreFails ? 1 : 3)
         .flatExtracting(RoundObservation::restore)
         .containsExactly(damage);
-    assertThat(trial.agent.segments.listFindings().get(0).reasons())
-        .contains(Reason.ANOMALY);
+    assertThat(trial.agent.segments.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
   }
 
   @Test

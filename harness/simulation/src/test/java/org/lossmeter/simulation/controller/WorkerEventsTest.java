@@ -31,7 +31,8 @@ class WorkerEventsTest {
     trial.runAt(13_500, () -> trial.cluster.setReplica("database-1", 2, null));
     trial.runToRecording();
 
-    assertThat(trial.agent.segments.listFindingsOfEachPrefix().get(0).reasons()).contains(Reason.UNREAD_PRIMARY);
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix().get(0).reasons())
+        .contains(Reason.UNREAD_PRIMARY);
   }
 
   /** The primary keeps its process and answers polls until the hook kills it at 12.9 s. */

@@ -1,22 +1,22 @@
 package org.lossmeter.simulation.trial;
-import org.lossmeter.recording.Reason;
-import java.util.ArrayList;
-import org.lossmeter.rules.history.RunningFindings;
-import org.lossmeter.recording.history.HistorySegment;
-import org.lossmeter.recording.history.SegmentId;
-import org.lossmeter.rules.history.SegmentList;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
+import org.lossmeter.rules.history.RunningFindings;
+import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.rules.trial.Classification;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.Rounds;
@@ -72,7 +72,8 @@ final class FindingsChecker {
                     round.finished(),
                     round.lossBounds(),
                     round.reasons().stream()
-                        .filter(reason -> reason != Reason.ANOMALY || round.lossBounds().lower() == 0)
+                        .filter(
+                            reason -> reason != Reason.ANOMALY || round.lossBounds().lower() == 0)
                         .toList()))
         .toList();
   }

@@ -1,7 +1,4 @@
 package org.lossmeter.simulation.trial;
-import org.lossmeter.recording.history.HistorySegment;
-import org.lossmeter.recording.history.SegmentId;
-import org.lossmeter.rules.history.SegmentList;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -23,9 +20,12 @@ import org.lossmeter.controller.port.ProgressPort;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.rpc.RpcException;
+import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.settings.Role;
 import org.lossmeter.simulation.database.GtidServer;
 import org.lossmeter.simulation.database.SimulatedCluster;

@@ -1,6 +1,4 @@
 package org.lossmeter.simulation.trial;
-import org.lossmeter.rules.history.UncommittedHistory;
-import org.lossmeter.rules.history.SegmentList;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,6 +20,8 @@ import org.lossmeter.coordinator.attempt.AttemptPoll;
 import org.lossmeter.coordinator.attempt.AttemptSupervisor;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.rules.history.SegmentList;
+import org.lossmeter.rules.history.UncommittedHistory;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 

@@ -1,5 +1,4 @@
 package org.lossmeter.simulation.trial;
-import org.lossmeter.rules.history.SegmentList;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.simulation.database.SimulatedCluster;
 import org.lossmeter.simulation.database.SimulatedServer;
@@ -131,7 +131,10 @@ final class TrialSimulation {
 
   private SegmentList collectSegments() {
     SegmentList segments = new SegmentList();
-    environment.machines().values().forEach(machine -> segments.addAll(machine.getAgent().segments));
+    environment
+        .machines()
+        .values()
+        .forEach(machine -> segments.addAll(machine.getAgent().segments));
     return segments;
   }
 

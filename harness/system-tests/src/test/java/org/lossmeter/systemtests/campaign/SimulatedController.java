@@ -1,8 +1,4 @@
 package org.lossmeter.systemtests.campaign;
-import org.lossmeter.recording.history.SegmentId;
-import java.util.ArrayList;
-import org.lossmeter.recording.history.HistorySegment;
-import org.lossmeter.rules.history.SyntheticHistory;
 
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +31,8 @@ import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
@@ -43,6 +42,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.history.SyntheticHistory;
 import org.lossmeter.rules.trial.SamplesBuilder;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -186,12 +186,7 @@ final class SimulatedController {
             new Marker(1, Marker.WINDOW_STEP, 0, 0),
             new Marker(1, Marker.REFERENCE_STEP, FAULT_SEQUENCE, FAULT_SEQUENCE));
     return new Recording(
-        trial.withObservations(createObservations()),
-        List.of(),
-        outcomes,
-        markers,
-        rows,
-        rows);
+        trial.withObservations(createObservations()), List.of(), outcomes, markers, rows, rows);
   }
 
   /** Describes a failover from database-1 to database-2 under one write per second. */

@@ -316,8 +316,7 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     campaign.killProcess();
     fleet.restartAgents(/* keepFiles= */ false);
 
-    try (Stream<Path> versions =
-        Files.list(fixture.findFirstAttempt("out").resolve("segments"))) {
+    try (Stream<Path> versions = Files.list(fixture.findFirstAttempt("out").resolve("segments"))) {
       Files.delete(versions.max(Comparator.naturalOrder()).orElseThrow());
     }
 

@@ -85,8 +85,7 @@ class HarnessFailureTest {
       assertThat(trial.awaitResult(3).get("reasons").toString())
           .contains("fault_interrupted")
           .doesNotContain("fault_missed");
-      assertThat(
-              trial.readJson("result.json").at("/trial/fault_evidence/steps/0/action").asText())
+      assertThat(trial.readJson("result.json").at("/trial/fault_evidence/steps/0/action").asText())
           .isEqualTo("link-stall");
     }
   }
