@@ -3,7 +3,6 @@ package org.lossmeter.adapter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -47,22 +46,6 @@ public interface ClusterObserver extends AutoCloseable {
    */
   default CompletableFuture<NodeStatus> requestStatus(String node, EventLoop loop) {
     return BlockingTasks.callAsync(() -> getStatus(node));
-  }
-
-  /**
-   * Empty unless a commit on {@code primary} is known to wait for its replicas. Two equal results
-   * show that they confirmed no commit between the calls.
-   */
-  default OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    throw new UnsupportedOperationException("the adapter cannot observe the commits of " + primary);
-  }
-
-  /**
-   * Advances the replicated log of {@code primary}, without changing data or waiting for a replica.
-   * {@link NodeStatus#received} must then show whether the replicas receive it.
-   */
-  default void sendHeartbeat(String primary) throws IOException {
-    throw new UnsupportedOperationException("the adapter cannot send a heartbeat from " + primary);
   }
 
   /**

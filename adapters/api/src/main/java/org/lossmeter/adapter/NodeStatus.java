@@ -20,8 +20,6 @@ import org.lossmeter.recording.observation.LinearLog;
  *     up since
  * @param linearLog lets the checker verify a primary that died before its read; null unless the log
  *     is linear
- * @param replicaSilenceMillis on a primary, a time within which it has heard from every replica;
- *     null if it is unknown
  * @param originTerm on a primary whose connections cannot report {@code term}, the text that they
  *     report as {@link WriteConnection#getOriginTerm}. It is not a number, and changes when the
  *     process is promoted again. Otherwise it is empty
@@ -39,7 +37,6 @@ public record NodeStatus(
     boolean diskUnverified,
     boolean diskIncomplete,
     @Nullable LinearLog linearLog,
-    @Nullable Long replicaSilenceMillis,
     String originTerm) {
   public NodeStatus(
       String node,
@@ -67,38 +64,6 @@ public record NodeStatus(
         diskUnverified,
         diskIncomplete,
         linearLog,
-        null,
-        "");
-  }
-
-  public NodeStatus(
-      String node,
-      String processIdentity,
-      boolean primary,
-      long term,
-      @Nullable String upstream,
-      List<String> replicaSet,
-      Position received,
-      Position synced,
-      Position applied,
-      boolean diskUnverified,
-      boolean diskIncomplete,
-      @Nullable LinearLog linearLog,
-      @Nullable Long replicaSilenceMillis) {
-    this(
-        node,
-        processIdentity,
-        primary,
-        term,
-        upstream,
-        replicaSet,
-        received,
-        synced,
-        applied,
-        diskUnverified,
-        diskIncomplete,
-        linearLog,
-        replicaSilenceMillis,
         "");
   }
 
@@ -142,7 +107,6 @@ public record NodeStatus(
         diskUnverified,
         diskIncomplete,
         log,
-        replicaSilenceMillis,
         originTerm);
   }
 
@@ -160,7 +124,6 @@ public record NodeStatus(
         diskUnverified,
         diskIncomplete,
         linearLog,
-        replicaSilenceMillis,
         newOriginTerm);
   }
 

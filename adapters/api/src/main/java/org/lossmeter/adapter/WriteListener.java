@@ -25,9 +25,6 @@ public interface WriteListener {
   /** Called instead of {@link #onCommit} if the ack is a retry's duplicate-key error. */
   default void onDuplicateKey() {}
 
-  /** Called before the reply to a write that a primary rejects because it has too few replicas. */
-  default void onReplicaShortage() {}
-
   /** Called once. No reply follows, so the remaining writes are unanswered. */
   void onClosed();
 }

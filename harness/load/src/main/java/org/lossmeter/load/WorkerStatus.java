@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeLatency of the acks since the last rate change
  * @param inFlight the writes that await a reply, except those that {@code conditions} stall
  * @param setupFailure why a load connection failed, if no retry can cure it
- * @param repliesStalled whether {@code conditions} stalled its connections, except for {@link
- *     #NEGLIGIBLE_LOAD_SHARE}, at once within the last 250 ms, or since its previous status
  * @param limitRefusalCount the connections that failed with a {@code ConnectionLimitException}
- * @param replicaShortageCount the attempts that a primary rejected because it had too few replicas
  */
 public record WorkerStatus(
     int incarnation,
@@ -41,12 +38,7 @@ public record WorkerStatus(
     long inFlight,
     RateSchedule rateSchedule,
     @Nullable String setupFailure,
-    boolean repliesStalled,
-    long limitRefusalCount,
-    long replicaShortageCount) {
-  /** Connections with a smaller share of the load may send nothing during a fault. */
-  public static final double NEGLIGIBLE_LOAD_SHARE = 0.05;
-
+    long limitRefusalCount) {
   public enum State {
     CONNECTING,
     READY,

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -93,12 +92,6 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
         throw new IOException(node + " has not applied the creation of the table " + table);
       }
     }
-  }
-
-  @Override
-  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    return pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus)
-        .findUnconfirmedCommit();
   }
 
   @Override

@@ -46,7 +46,7 @@ final class ConnectionReserve {
    */
   static boolean admitSession(SqlSession session, ProbeTable table, LoadSettings load)
       throws SQLException, IOException {
-    if (querySemiSyncStatus(session).findUnconfirmedCommit().isEmpty()) {
+    if (!querySemiSyncStatus(session).hasWaitingCommit()) {
       return false;
     }
     int connectionCount = load.clients() / load.clientsPerConnection();
@@ -83,7 +83,7 @@ final class ConnectionReserve {
               SqlRow sessions = session.queryRow(SESSION_QUERY, table.name());
               return countSpareConnections(session, sessions, connectionCount) >= 0;
             })
-        && querySemiSyncStatus(session).findUnconfirmedCommit().isPresent();
+        && querySemiSyncStatus(session).hasWaitingCommit();
   }
 
   /** Returns the free connections beyond the reserve, which is negative within it. */

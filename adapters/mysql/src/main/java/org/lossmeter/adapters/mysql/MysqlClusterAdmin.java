@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -74,12 +73,6 @@ final class MysqlClusterAdmin implements ClusterAdmin {
   @Override
   public void confirmReplication(String primary) throws IOException {
     checks.confirmReplication(primary);
-  }
-
-  @Override
-  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    return pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus)
-        .findUnconfirmedCommit();
   }
 
   @Override

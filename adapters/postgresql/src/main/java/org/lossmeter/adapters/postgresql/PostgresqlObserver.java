@@ -3,7 +3,6 @@ package org.lossmeter.adapters.postgresql;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -47,22 +46,11 @@ class PostgresqlObserver implements ClusterObserver, ProbeDataCleaner {
       FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn IS NOT NULL
       """;
 
-  /** The second column tells whether the WAL writer is slower than by default. */
-  private static final String HEARTBEAT_QUERY =
-      "SELECT txid_current(), (current_setting('wal_writer_delay')::interval > '200 ms')::int AS delayed";
-
-  /**
-   * Only a commit that follows another WAL record is flushed. No other database sees the message.
-   */
-  private static final String FLUSH_QUERY =
-      "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'lossmeter', '')";
-
   final AttemptPlan plan;
   final List<String> nodes;
   final SqlConnector connector;
   final SqlSessionPool pool;
   final SqlWorkload workload;
-  private final UnconfirmedCommits unconfirmedCommits = new UnconfirmedCommits();
 
   private record StandbyCounts(long streaming, long synchronous) {}
 
@@ -128,29 +116,6 @@ class PostgresqlObserver implements ClusterObserver, ProbeDataCleaner {
                   node, identity, primary, 0, null, List.of(), received, received, applied)
               .withLinearLog(LinearLog.WITHOUT_POSITION);
         });
-  }
-
-  /** A transaction with an ID and no change writes a commit record, and awaits no standby. */
-  @Override
-  public void sendHeartbeat(String primary) throws IOException {
-    pool.runUpdate(
-        primary,
-        STATUS_TIMEOUT,
-        session -> {
-          if (session.queryRow(HEARTBEAT_QUERY).getLong("delayed") == 1) {
-            session.executeStatement(FLUSH_QUERY);
-          }
-        });
-  }
-
-  @Override
-  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    return pool.runQuery(
-        primary,
-        STATUS_TIMEOUT,
-        session ->
-            unconfirmedCommits.findTransactionId(
-                session, PostgresqlConnector.formatLoadName(plan)));
   }
 
   /**

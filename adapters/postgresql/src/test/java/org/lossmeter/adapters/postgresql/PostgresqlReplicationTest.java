@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -30,10 +29,10 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
 import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.adapters.testkit.UnconfirmedCommitCheck;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -121,70 +120,9 @@ class PostgresqlReplicationTest {
   }
 
   @Test
-  void heartbeatAdvancesTheLogWithoutAStandby() throws IOException {
+  void admitsProbesWhileCommitsWait() throws IOException {
     startCluster();
-    try (PostgresqlObserver observer = new PostgresqlObserver(cluster.getContext())) {
-      UnconfirmedCommitCheck.checkHeartbeat(cluster, observer);
-    }
-  }
-
-  @Test
-  void heartbeatIsFlushedDespiteALongWalWriterDelay() throws IOException {
-    startCluster("database.settings.wal_writer_delay=10s");
-
-    assertHeartbeatsAreFlushed();
-  }
-
-  /** The account is no superuser, so a function without privileges shadows the built-in one. */
-  @Test
-  void heartbeatFailsWithoutThePrivilegeToEmitAMessage() throws IOException {
-    startCluster("database.settings.wal_writer_delay=10s");
-    String sql =
-        """
-        CREATE FUNCTION public.pg_logical_emit_message(boolean, text, text) RETURNS int LANGUAGE sql AS 'SELECT 0';
-        REVOKE ALL ON FUNCTION public.pg_logical_emit_message FROM PUBLIC, lossmeter;
-        ALTER ROLE lossmeter SET search_path = public, pg_catalog
-        """;
-    try (SqlSessionPool pool =
-        new SqlSessionPool(PostgresqlConnector.forAdministration(cluster.getContext()))) {
-      pool.runUpdate(NODE_1, TIMEOUT, session -> session.executeStatement(sql));
-    }
-
-    try (PostgresqlObserver observer = new PostgresqlObserver(cluster.getContext())) {
-      assertThatThrownBy(() -> observer.sendHeartbeat(NODE_1))
-          .isInstanceOf(IOException.class)
-          .hasMessageContaining("pg_logical_emit_message");
-    }
-  }
-
-  private void assertHeartbeatsAreFlushed() throws IOException {
-    cluster.killNode(NODE_2);
-    cluster.killNode(NODE_3);
-
-    try (PostgresqlObserver observer = new PostgresqlObserver(cluster.getContext())) {
-      for (int count = 1; count <= 10; count++) {
-        Position previous = observer.getStatus(NODE_1).received();
-        observer.sendHeartbeat(NODE_1);
-        assertThat(observer.getStatus(NODE_1).received()).isGreaterThan(previous);
-      }
-    }
-  }
-
-  @Test
-  void findsAnUnconfirmedCommit() throws IOException {
-    startCluster();
-    UnconfirmedCommitCheck.checkUnconfirmedCommit(cluster);
-    OptionalLong commit = cluster.getAdmin().findUnconfirmedCommit(NODE_1);
-    waitForWaitingCommits(2);
-
-    queryText(
-        NODE_1,
-        "SELECT pg_cancel_backend((SELECT pid "
-            + WAITING_COMMITS
-            + " ORDER BY xact_start LIMIT 1))");
-
-    waitForWaitingCommits(1);
-    assertThat(cluster.getAdmin().findUnconfirmedCommit(NODE_1)).isEqualTo(commit);
+    AdmissionProbeCheck.checkProbes(cluster);
   }
 
   @Test

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.NodeStatus;
@@ -34,14 +33,12 @@ class RedisObserver implements ClusterObserver, ProbeDataCleaner {
   final RedisConnector connector;
   final List<String> nodes;
   private final LocalConfiguration machine;
-  private final UnconfirmedWrites unconfirmedWrites;
   private volatile boolean propagationConfirmed;
 
   RedisObserver(AdapterContext context) {
     plan = context.plan();
     machine = context.localConfiguration();
     connector = new RedisConnector(context);
-    unconfirmedWrites = new UnconfirmedWrites(connector, plan.settings());
     nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
   }
 
@@ -94,7 +91,6 @@ class RedisObserver implements ClusterObserver, ProbeDataCleaner {
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     ServerInfo info = connector.queryInfo(node);
-    unconfirmedWrites.recordInfo(node, info);
     if (info.getText("role").equals("master") && !info.isPrimary()) {
       // As a replica's status, it would make the end of the loading look like a promotion.
       throw new IOException(node + " is a master that is loading its data");
@@ -118,20 +114,7 @@ class RedisObserver implements ClusterObserver, ProbeDataCleaner {
         false,
         false,
         null,
-        info.findReplicaSilenceMillis(plan.getProcesses(Role.DATABASE).size() - 1),
         RespTerms.findOriginTerm(info.fields()));
-  }
-
-  /** A {@code WAIT} for more replicas than exist sends them {@code REPLCONF GETACK}. */
-  @Override
-  public void sendHeartbeat(String primary) throws IOException {
-    connector.queryInOneRoundTrip(
-        primary, List.of(List.of("WAIT", Integer.toString(Integer.MAX_VALUE), "1")));
-  }
-
-  @Override
-  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    return unconfirmedWrites.findWrite(primary);
   }
 
   @Override

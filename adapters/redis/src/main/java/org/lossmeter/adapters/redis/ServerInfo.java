@@ -1,21 +1,12 @@
 package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The fields of one reply to {@code INFO}. */
 record ServerInfo(Map<String, String> fields) {
-  private static final Pattern LAG = Pattern.compile(",lag=([0-9]+)");
-  private static final Pattern OFFSET = Pattern.compile(",offset=([0-9]+)");
 
   static ServerInfo parseReply(String reply) {
     return new ServerInfo(
@@ -52,35 +43,6 @@ record ServerInfo(Map<String, String> fields) {
 
   long countOnlineReplicas() {
     return streamOnlineReplicas().count();
-  }
-
-  /**
-   * Returns null unless {@code replicaCount} replicas are online. Each acknowledges once a second,
-   * and its {@code lag} is the age of that in whole seconds.
-   */
-  @Nullable Long findReplicaSilenceMillis(int replicaCount) {
-    List<Long> lags = streamReplicaNumbers(LAG).toList();
-    return lags.isEmpty() || lags.size() < replicaCount
-        ? null
-        : TimeUnit.SECONDS.toMillis(Collections.max(lags) + 1);
-  }
-
-  /**
-   * Returns the offset that {@code replicaCount} replicas have confirmed; 0 if fewer are online.
-   */
-  long findConfirmedOffset(int replicaCount) {
-    return streamReplicaNumbers(OFFSET)
-        .sorted(Comparator.reverseOrder())
-        .skip(replicaCount - 1L)
-        .findFirst()
-        .orElse(0L);
-  }
-
-  private Stream<Long> streamReplicaNumbers(Pattern field) {
-    return streamOnlineReplicas()
-        .map(field::matcher)
-        .filter(Matcher::find)
-        .map(matcher -> Long.valueOf(matcher.group(1)));
   }
 
   private Stream<String> streamOnlineReplicas() {

@@ -32,7 +32,6 @@ import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.adapters.testkit.UnconfirmedCommitCheck;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.SettingsLoader;
@@ -83,22 +82,6 @@ class RedisReplicationTest {
     cluster.startNode(NODE_2);
 
     assertThat(cluster.getAdmin().fence(NODE_2, 2).received()).isGreaterThan(laggingPosition);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"redis", "valkey"})
-  void shouldAdvanceTheOffsetWithAHeartbeat(String type) throws IOException {
-    cluster.startCluster(directory, type);
-    try (RedisObserver observer = new RedisObserver(cluster.getContext())) {
-      UnconfirmedCommitCheck.checkHeartbeat(cluster, observer);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"redis", "valkey"})
-  void shouldFindAnUnconfirmedCommit(String type) throws IOException {
-    cluster.startCluster(directory, type);
-    UnconfirmedCommitCheck.checkUnconfirmedCommit(cluster);
   }
 
   @Test

@@ -315,9 +315,6 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
     int space = line.indexOf(" ");
     String code = line.substring(0, space < 0 ? line.length() : space);
     demoted |= code.equals("-READONLY");
-    if (code.equals("-NOREPLICAS")) {
-      listener.onReplicaShortage();
-    }
     return REJECTION_CODES.contains(code) ? Outcome.REJECTED : Outcome.UNANSWERED;
   }
 

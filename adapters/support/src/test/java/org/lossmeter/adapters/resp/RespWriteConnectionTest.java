@@ -58,13 +58,12 @@ class RespWriteConnectionTest {
   }
 
   @Test
-  void shouldReportOnlyNoReplicasAsAReplicaShortage() {
+  void shouldRejectWritesThatTheServerHasNoResourcesFor() {
     sendWrites(openConnection(RespDialect.withoutConfirmation(SETUP)), 3);
 
     receiveText("-OOM\r\n-NOREPLICAS too few\r\n-MISCONF\r\n");
 
     assertThat(listener.getCalls()).containsExactly("REJECTED", "REJECTED", "REJECTED");
-    assertThat(listener.getReplicaShortageCount()).isEqualTo(1);
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.history.AckOrigin;
+import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.observation.RoleObservation;
 
 /**
@@ -61,6 +62,17 @@ public record AdapterContract(List<String> launcher, String type, List<String> t
   public void checkSemiSyncLosesNothing(Path directory) throws IOException {
     JsonNode counts = runFailover(directory, "semi-sync", ZERO_LOSS_EXIT_CODE);
     checkEqual(directory, "lost", counts.required("lost").asLong(), 0L);
+    checkEqual(
+        directory,
+        "admitted probes while commits wait for the delayed replicas",
+        Objects.requireNonNull(
+                RecordingReader.read(directory.resolve("trial/recording")).trial().observations())
+            .getRound(1)
+            .samples()
+            .probeSamples()
+            .stream()
+            .anyMatch(probe -> probe.reply() == ProbeReply.ADMITTED),
+        true);
     checkEqual(
         directory,
         "unanswered_absent > 0",

@@ -2,19 +2,12 @@ package org.lossmeter.adapters.testkit;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.recording.Outcome;
 
 /** Records each outcome's name, each new node, and "closed", in order. */
 public final class RecordingListener implements WriteListener {
   private final List<String> calls = new CopyOnWriteArrayList<>();
-
-  private final AtomicInteger replicaShortageCount = new AtomicInteger();
-
-  public int getReplicaShortageCount() {
-    return replicaShortageCount.get();
-  }
 
   public List<String> getCalls() {
     return calls;
@@ -28,11 +21,6 @@ public final class RecordingListener implements WriteListener {
   @Override
   public void onNodeChange(String node) {
     calls.add(node);
-  }
-
-  @Override
-  public void onReplicaShortage() {
-    replicaShortageCount.incrementAndGet();
   }
 
   @Override

@@ -26,6 +26,9 @@ public record LoadSample(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stalled,
     Map<String, Long> acknowledgedByNode,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean repliesStalled) {
+  /** Connections with a smaller share of the load may send nothing during a fault. */
+  public static final double NEGLIGIBLE_LOAD_SHARE = 0.05;
+
   /** Limits the time over which a sample averages its counts. */
   private static final long MAX_LENGTH_MILLIS = 5_000;
 

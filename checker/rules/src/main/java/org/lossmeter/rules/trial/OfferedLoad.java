@@ -12,8 +12,6 @@ import org.lossmeter.recording.history.LoadSample;
  * share of the group's rate. A time that no sample covers counts as dropped. Immutable.
  */
 final class OfferedLoad {
-  /** Workers with a smaller share of the load may send nothing during a fault. */
-  private static final double NEGLIGIBLE_SHARE = 0.05;
 
   private static final long OUTAGE_WINDOW_MILLIS = 2_000;
 
@@ -121,6 +119,9 @@ final class OfferedLoad {
             true)
         .values()
         .stream()
-        .anyMatch(state -> state.stalledCount() > 0 && state.answerableShare() < NEGLIGIBLE_SHARE);
+        .anyMatch(
+            state ->
+                state.stalledCount() > 0
+                    && state.answerableShare() < LoadSample.NEGLIGIBLE_LOAD_SHARE);
   }
 }

@@ -48,7 +48,6 @@ public final class RoleMonitor {
   private final Duration settleTime;
   private final List<NodeState> nodes;
   private boolean toolElecting;
-  private boolean toolReplied;
   private long lastTaskMillis;
   private long lastSaveMillis;
   private long lastGapEndMillis;
@@ -181,11 +180,6 @@ public final class RoleMonitor {
     return nodesReportTerms ? NodeStatus.hasTermWithoutPrimary(listStatuses()) : toolElecting;
   }
 
-  /** Like {@link #isElectionUnderWay}, but false while the failover tool is unreachable. */
-  public boolean isElectionObserved() {
-    return isElectionUnderWay() && (nodesReportTerms || toolReplied);
-  }
-
   long getLastChangeMillis() {
     detectGap();
     return Math.max(roleLog.getLastChangeMillis(), lastGapEndMillis);
@@ -313,7 +307,6 @@ public final class RoleMonitor {
             reply -> {
               detectGap();
               if (requestMillis >= lastGapEndMillis) {
-                toolReplied = reply.isPresent();
                 toolElecting = reply.orElse(true);
                 recordChanges();
               }

@@ -213,11 +213,6 @@ final class ClientConnection implements WriteListener {
   }
 
   @Override
-  public void onReplicaShortage() {
-    recorder.recordReplicaShortage();
-  }
-
-  @Override
   public void onClosed() {
     closed = true;
     long nowMicros = clockMicros.getAsLong();

@@ -24,8 +24,8 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
-import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.sample.LoadState;
+import org.lossmeter.recording.history.LoadSample;
 
 /**
  * A worker's connections. A client has one connection at a time, so its writes are resolved in send
@@ -70,7 +70,6 @@ final class ConnectionPool {
   private long throttleExpiryMicros = Long.MIN_VALUE;
   private long fullStallExpiryMicros = Long.MIN_VALUE;
   private boolean repliesStalled;
-  private boolean stallUnreported;
   private boolean draining;
   private long limitRefusalCount;
   private @Nullable String setupFailure;
@@ -112,13 +111,6 @@ final class ConnectionPool {
     return nowMicros < stallEndMicros[clientIndex % connections.length];
   }
 
-  /** See {@link WorkerStatus#repliesStalled}. Call it once per status. */
-  boolean areRepliesStalled() {
-    boolean stalled = repliesStalled || stallUnreported;
-    stallUnreported = false;
-    return stalled;
-  }
-
   /** Returns whether {@code conditions} stalled almost all connections in the last 250 ms. */
   boolean hasRecentFullStall() {
     return repliesStalled;
@@ -152,12 +144,11 @@ final class ConnectionPool {
   private void observeStalls(long nowMicros) {
     double usableShare = 0;
     for (int index = 0;
-        index < connections.length && usableShare < WorkerStatus.NEGLIGIBLE_LOAD_SHARE;
+        index < connections.length && usableShare < LoadSample.NEGLIGIBLE_LOAD_SHARE;
         index++) {
       usableShare += isStalled(index, nowMicros) ? 0 : loadShares[index];
     }
-    if (usableShare < WorkerStatus.NEGLIGIBLE_LOAD_SHARE) {
-      stallUnreported = true;
+    if (usableShare < LoadSample.NEGLIGIBLE_LOAD_SHARE) {
       fullStallExpiryMicros = nowMicros + RECENT_STALL_MICROS;
     }
     repliesStalled = nowMicros < fullStallExpiryMicros;

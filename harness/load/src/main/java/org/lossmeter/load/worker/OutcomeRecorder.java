@@ -28,7 +28,6 @@ final class OutcomeRecorder {
   private final Map<String, CompletableFuture<Void>> nextAckByNode = new HashMap<>();
   private long resolvedCount;
   private long stalledCount;
-  private long replicaShortageCount;
   private long lastTimedEntryIndex = -1;
 
   private record OldestOutcome(long entryIndex, long micros) {}
@@ -80,14 +79,6 @@ final class OutcomeRecorder {
 
   long getStalledCount() {
     return stalledCount;
-  }
-
-  void recordReplicaShortage() {
-    replicaShortageCount++;
-  }
-
-  long getReplicaShortageCount() {
-    return replicaShortageCount;
   }
 
   void handleCommit(long entryCount, long nowMicros) {

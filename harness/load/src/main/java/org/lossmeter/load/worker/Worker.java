@@ -379,9 +379,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
         generator.getSchedule(),
         Optional.ofNullable(pool.findSetupFailure()).orElse(sampler.findSetupFailure()),
-        pool.areRepliesStalled(),
-        pool.getLimitRefusalCount(),
-        recorder.getReplicaShortageCount());
+        pool.getLimitRefusalCount());
   }
 
   private long readClockMicros() {

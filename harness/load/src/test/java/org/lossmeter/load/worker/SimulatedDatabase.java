@@ -17,12 +17,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.ConnectionThrottleException;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.history.ProbeReply;
 
 /** Database nodes whose replies the test controls. Records every write as the ground truth. */
 final class SimulatedDatabase implements WriteClient {
@@ -39,6 +41,10 @@ final class SimulatedDatabase implements WriteClient {
   boolean setupEnded;
   String primary = "database-1";
   boolean supportsCancel;
+  int probeCount;
+  int probeConnectionCount;
+  CompletableFuture<AdmissionProbe.Result> probeResult =
+      CompletableFuture.completedFuture(new AdmissionProbe.Result(ProbeReply.ADMITTED));
 
   /** The node to which {@link #primary} forwards connections, if it is a proxy. */
   Optional<String> proxiedNode = Optional.empty();
@@ -186,6 +192,21 @@ final class SimulatedDatabase implements WriteClient {
     Connection connection = new Connection(proxiedNode.orElse(node), listener);
     connections.add(connection);
     return CompletableFuture.completedFuture(connection);
+  }
+
+  @Override
+  public AdmissionProbe createProbe(String node, EventLoop loop) {
+    probeConnectionCount++;
+    return new AdmissionProbe() {
+      @Override
+      public CompletableFuture<Result> sendProbe() {
+        probeCount++;
+        return probeResult;
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.SlotCounters;
+import org.lossmeter.recording.history.LoadSample;
 
 /** The worker has one slot per millisecond, unless a test changes the rate. */
 class SlotCountersTest {
@@ -96,16 +98,25 @@ class SlotCountersTest {
         .skip(1)
         .forEach(connection -> connection.stalled = true);
     simulated.runTicks(100);
-    assertThat(simulated.getStatus().repliesStalled()).isFalse();
+    assertThat(areRepliesStalled()).isFalse();
 
     simulated.database.connections.forEach(connection -> connection.stalled = true);
     simulated.runTicks(100);
     simulated.database.connections.forEach(connection -> connection.stalled = false);
     simulated.runTicks(100);
-    assertThat(simulated.getStatus().repliesStalled()).isTrue();
+    assertThat(areRepliesStalled()).isTrue();
 
     simulated.runTicks(200);
-    assertThat(simulated.getStatus().repliesStalled()).isFalse();
+    assertThat(areRepliesStalled()).isFalse();
+  }
+
+  private List<LoadSample> listSamples() {
+    return simulated.worker.listSamples(60_000, true).join().loadSamples();
+  }
+
+  private boolean areRepliesStalled() {
+    List<LoadSample> samples = listSamples();
+    return samples.get(samples.size() - 1).repliesStalled();
   }
 
   @Test
@@ -118,7 +129,7 @@ class SlotCountersTest {
     simulated.database.connections.get(0).stalled = true;
     simulated.runTicks(100);
 
-    assertThat(simulated.getStatus().repliesStalled()).isTrue();
+    assertThat(areRepliesStalled()).isTrue();
   }
 
   @Test
@@ -128,8 +139,8 @@ class SlotCountersTest {
     simulated.database.connections.forEach(connection -> connection.stalled = false);
     simulated.runTicks(1_000);
 
-    assertThat(simulated.getStatus().repliesStalled()).isTrue();
-    assertThat(simulated.getStatus().repliesStalled()).isFalse();
+    assertThat(listSamples()).anyMatch(LoadSample::repliesStalled);
+    assertThat(areRepliesStalled()).isFalse();
   }
 
   @Test

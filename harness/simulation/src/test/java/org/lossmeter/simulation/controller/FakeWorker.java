@@ -133,9 +133,7 @@ final class FakeWorker implements WorkerApi {
                 0,
                 schedule,
                 setupFailure,
-                repliesStalled,
-                limitRefusalCount,
-                0));
+                limitRefusalCount));
   }
 
   @Override

@@ -285,8 +285,6 @@ final class SimulatedWorker implements WorkerApi {
         client.getPendingCount(),
         schedule,
         null,
-        false,
-        0,
         0);
   }
 }

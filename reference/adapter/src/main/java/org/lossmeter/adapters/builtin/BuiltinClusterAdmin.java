@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -83,12 +82,6 @@ final class BuiltinClusterAdmin implements ClusterAdmin {
   @Override
   public NodeStatus getStatus(String node) throws IOException {
     return NodeReports.convertToStatus(requestReport(node, Command.STATUS, List.of()));
-  }
-
-  @Override
-  public OptionalLong findUnconfirmedCommit(String primary) throws IOException {
-    Long offset = requestReport(primary, Command.STATUS, List.of()).unconfirmedOffset();
-    return offset == null ? OptionalLong.empty() : OptionalLong.of(offset);
   }
 
   @Override

@@ -8,8 +8,11 @@ import static org.lossmeter.adapters.builtin.BuiltinCluster.NODE_2;
 import static org.lossmeter.adapters.builtin.BuiltinCluster.NODE_3;
 import static org.lossmeter.adapters.builtin.BuiltinCluster.waitUntil;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -35,17 +38,27 @@ class BuiltinReplicationTest {
   }
 
   @Test
-  void shouldFindAnUnconfirmedCommit() throws IOException {
+  void shouldAdmitAnEmptyWriteWhileACommitWaits() throws IOException {
     startCluster();
     cluster.pushValues(NODE_1, "confirmed");
     admin.fence(NODE_2, 2);
     admin.fence(NODE_3, 2);
-    assertThat(admin.findUnconfirmedCommit(NODE_1)).isEmpty();
 
     try (Socket client =
         cluster.sendRequest(NODE_1, Resp.encodeRequest(List.of("RPUSH", "list", "X")))) {
-      waitUntil(() -> admin.findUnconfirmedCommit(NODE_1).isPresent());
+      assertThat(pushToExistingList(NODE_1, "absent")).isEqualTo(":0");
+      assertThat(pushToExistingList(NODE_1, "list")).startsWith("-ERR LPUSHX supports only");
+      assertThat(pushToExistingList(NODE_2, "absent")).startsWith("-READONLY");
       assertThat(client.getInputStream().available()).isZero();
+    }
+  }
+
+  private String pushToExistingList(String node, String key) throws IOException {
+    try (Socket client =
+        cluster.sendRequest(node, Resp.encodeRequest(List.of("LPUSHX", key, "")))) {
+      return new BufferedReader(
+              new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII))
+          .readLine();
     }
   }
 

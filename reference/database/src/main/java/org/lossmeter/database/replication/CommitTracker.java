@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
@@ -98,14 +97,6 @@ final class CommitTracker {
       recordAppend(logEndOffset, nowNanos);
       events.recordEvent(EventKinds.SEMI_SYNC_RESUMED, Map.of());
     }
-  }
-
-  /** Returns the offset from which commits wait for a replica, or null if none does. */
-  @Nullable Long findUnconfirmedOffset(long localOffset) {
-    long replicatedOffset = computeReplicatedOffset();
-    return effectiveMode != ReplicationMode.ASYNC && replicatedOffset < localOffset
-        ? replicatedOffset
-        : null;
   }
 
   private long computeReplicatedOffset() {

@@ -100,7 +100,6 @@ public final class DatabaseNode implements Closeable {
         replica == null ? termState.replicaSet() : replica.getReplicaSet(),
         connectedPeers,
         primary == null ? options.replication().mode() : primary.getEffectiveMode(),
-        primary == null ? null : primary.findUnconfirmedOffset(),
         store.getLog().getEnd(),
         store.getSynced(),
         store.getState().getApplied(),

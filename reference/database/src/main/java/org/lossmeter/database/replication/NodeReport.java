@@ -18,7 +18,6 @@ import org.lossmeter.settings.ReplicationMode;
  * @param replicaSet the term's replica set; on a replica, empty until it has reached its upstream
  * @param connectedPeers the nodes with which replication is established
  * @param effectiveMode the configured mode, or async after a fallback
- * @param unconfirmedOffset on a primary, the offset from which commits wait for a replica, if any
  * @param inherited the end of the log without what this process wrote as primary of this term
  */
 public record NodeReport(
@@ -34,7 +33,6 @@ public record NodeReport(
     List<String> replicaSet,
     List<String> connectedPeers,
     ReplicationMode effectiveMode,
-    @Nullable Long unconfirmedOffset,
     LogPosition received,
     LogPosition synced,
     LogPosition applied,

@@ -3,7 +3,6 @@ package org.lossmeter.database.replication;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.log.LogBatchBuilder;
 import org.lossmeter.database.log.LogPosition;
@@ -111,10 +110,6 @@ public final class PrimaryRole {
 
   boolean isBacklogApplied() {
     return store.getState().getApplied().offset() >= backlogEndOffset;
-  }
-
-  @Nullable Long findUnconfirmedOffset() {
-    return commitTracker.findUnconfirmedOffset(store.getConfirmedOffset());
   }
 
   void setReplicaSet(List<String> replicaSet) {

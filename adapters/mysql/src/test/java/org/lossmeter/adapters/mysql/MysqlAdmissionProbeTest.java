@@ -1,0 +1,55 @@
+package org.lossmeter.adapters.mysql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
+import org.lossmeter.adapters.testkit.ProbeSession;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.history.ProbeReply;
+
+@Tag("extended")
+class MysqlAdmissionProbeTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void probesShowAdmissionButNeitherALimitNorADenial(String type, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, type);
+
+    changeLoadUser("ALTER USER %s WITH MAX_USER_CONNECTIONS 1");
+    try (ProbeSession first = new ProbeSession(cluster.getContext(), NODE_1)) {
+      assertThat(first.sendProbe().join()).isEqualTo(ProbeReply.ADMITTED);
+      assertThat(ProbeSession.probeOnce(cluster.getContext(), NODE_1)).isEqualTo(ProbeReply.ERROR);
+    }
+    changeLoadUser("ALTER USER %s WITH MAX_USER_CONNECTIONS 0");
+    changeLoadUser("REVOKE INSERT ON *.* FROM %s");
+    assertThatThrownBy(() -> ProbeSession.probeOnce(cluster.getContext(), NODE_1))
+        .hasCauseInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining("needs INSERT and SELECT");
+    changeLoadUser("GRANT INSERT ON *.* TO %s");
+
+    AdmissionProbeCheck.checkProbes(cluster);
+  }
+
+  private void changeLoadUser(String sql) throws IOException {
+    try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(cluster.getContext()))) {
+      pool.runUpdate(
+          NODE_1,
+          TIMEOUT,
+          session -> session.executeStatement(sql.formatted(NodeSchema.LOAD_USER)));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package org.lossmeter.adapters.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
+import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
+import org.lossmeter.adapters.testkit.ProbeSession;
+import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.history.ProbeReply;
+
+@Tag("extended")
+class RedisAdmissionProbeTest {
+  @RegisterExtension final ServerCluster cluster = new ServerCluster();
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldAdmitProbesWhileWritesWait(String type) throws IOException {
+    cluster.startCluster(directory, type, "replication.mode=semi-sync");
+    AdmissionProbeCheck.checkProbes(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldTellARefusalFromAnErrorAndAPause(String type) throws IOException {
+    cluster.startCluster(directory, type);
+
+    runCommand(NODE_1, "CONFIG", "SET", "maxmemory", "1");
+    assertThat(probePrimary()).isEqualTo(ProbeReply.ERROR);
+    runCommand(NODE_1, "CONFIG", "SET", "maxmemory", "0");
+
+    runCommand(NODE_1, "CONFIG", "SET", "min-replicas-to-write", "3");
+    assertThat(probePrimary()).isEqualTo(ProbeReply.REFUSED);
+    runCommand(NODE_1, "CONFIG", "SET", "min-replicas-to-write", "0");
+
+    runCommand(NODE_1, "ACL", "SETUSER", "default", "-lpushx");
+    assertThatThrownBy(this::probePrimary)
+        .hasCauseInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining("LPUSHX");
+    runCommand(NODE_1, "ACL", "SETUSER", "default", "+lpushx");
+
+    runCommand(NODE_1, "CLIENT", "PAUSE", "60000", "WRITE");
+    try (ProbeSession session = new ProbeSession(cluster.getContext(), NODE_1)) {
+      CompletableFuture<ProbeReply> reply = session.sendProbe();
+      await().during(Duration.ofMillis(500)).until(() -> !reply.isDone());
+      runCommand(NODE_1, "CLIENT", "UNPAUSE");
+      assertThat(reply).succeedsWithin(TIMEOUT).isEqualTo(ProbeReply.ADMITTED);
+    }
+
+    // Paused replicas never catch up, so the FAILOVER goes on pausing the primary's writes.
+    runCommand(NODE_2, "CLIENT", "PAUSE", "60000", "ALL");
+    runCommand(NODE_3, "CLIENT", "PAUSE", "60000", "ALL");
+    runCommand(NODE_1, "RPUSH", "other", "value");
+    runCommand(NODE_1, "FAILOVER");
+    assertThat(probePrimary()).isEqualTo(ProbeReply.REFUSED);
+  }
+
+  private ProbeReply probePrimary() {
+    return ProbeSession.probeOnce(cluster.getContext(), NODE_1);
+  }
+
+  private void runCommand(String node, String... command) throws IOException {
+    new RedisConnector(cluster.getContext()).queryInOneRoundTrip(node, List.of(List.of(command)));
+  }
+}
