@@ -46,7 +46,9 @@ class RedisAdmissionProbeTest {
     runCommand(NODE_1, "CONFIG", "SET", "maxmemory", "0");
 
     runCommand(NODE_1, "CONFIG", "SET", "min-replicas-to-write", "3");
-    assertThat(probePrimary()).isEqualTo(ProbeReply.REFUSED);
+    assertThat(probePrimary()).as("while every replica is good").isEqualTo(ProbeReply.ERROR);
+    cluster.killNode(NODE_3);
+    await().atMost(TIMEOUT).until(this::probePrimary, ProbeReply.REFUSED::equals);
     runCommand(NODE_1, "CONFIG", "SET", "min-replicas-to-write", "0");
 
     runCommand(NODE_1, "ACL", "SETUSER", "default", "-lpushx");
@@ -63,9 +65,8 @@ class RedisAdmissionProbeTest {
       assertThat(reply).succeedsWithin(TIMEOUT).isEqualTo(ProbeReply.ADMITTED);
     }
 
-    // Paused replicas never catch up, so the FAILOVER goes on pausing the primary's writes.
+    // A paused replica never catches up, so the FAILOVER goes on pausing the primary's writes.
     runCommand(NODE_2, "CLIENT", "PAUSE", "60000", "ALL");
-    runCommand(NODE_3, "CLIENT", "PAUSE", "60000", "ALL");
     runCommand(NODE_1, "RPUSH", "other", "value");
     runCommand(NODE_1, "FAILOVER");
     assertThat(probePrimary()).isEqualTo(ProbeReply.REFUSED);

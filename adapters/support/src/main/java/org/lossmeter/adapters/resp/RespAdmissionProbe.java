@@ -26,25 +26,28 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   /** No key of the load has this name. */
   private static final String ABSENT_KEY = "admission-probe";
 
-  private static final String REFUSAL_PATTERN =
-      "-(READONLY|NOREPLICAS|MASTERDOWN|LOADING|MISCONF)\\b.*";
   private static final String DENIAL_PATTERN = "-(NOPERM|ERR unknown command)\\b.*";
   private static final int MAX_LINE_BYTES = 4096;
 
   private final BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector;
   private final RespDialect dialect;
   private final @Nullable NodeResolver resolver;
+  private final int replicaCount;
   private final SendBuffer output = new SendBuffer();
   private final StringBuilder line = new StringBuilder();
   private CompletableFuture<Result> result = new CompletableFuture<>();
   private @Nullable ChannelFuture connected;
   private String replicationId = "";
+  private boolean replicasGood;
 
-  /** The parameters are those of {@link RespWriteConnection#connect}. */
+  /**
+   * {@code replicaCount} is that of a healthy primary. The other parameters are those of {@link RespWriteConnection#connect}.
+   */
   public RespAdmissionProbe(
       BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
       RespDialect dialect,
-      @Nullable NodeResolver resolver) {
+      @Nullable NodeResolver resolver, int replicaCount) {
+    this.replicaCount = replicaCount;
     this.connector = connector;
     this.dialect = dialect;
     this.resolver = resolver;
@@ -117,11 +120,12 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   private void acceptLine(String text) {
     if (text.startsWith("master_replid:")) {
       replicationId = text.substring(text.indexOf(':') + 1);
+    } else if (text.matches("min_slaves_good_slaves:[0-9]{1,9}")) {
+      replicasGood = Integer.parseInt(text.substring(text.indexOf(':') + 1)) >= replicaCount;
     } else if (text.startsWith(":")) {
-      reportAdmission(result);
-    } else if (text.matches(REFUSAL_PATTERN)
-        || (text.startsWith("master_failover_state:") && !text.endsWith(":no-failover"))) {
-      result.complete(new Result(ProbeReply.REFUSED));
+      reportReply(result, ProbeReply.ADMITTED);
+    } else if (isRefusal(text)) {
+      reportReply(result, ProbeReply.REFUSED);
     } else if (text.matches(DENIAL_PATTERN)) {
       result.completeExceptionally(
           new PermanentSetupException(
@@ -132,9 +136,19 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
     }
   }
 
-  private void reportAdmission(CompletableFuture<Result> pending) {
+  /**
+   * No fault explains {@code NOREPLICAS} while every replica is good. Behind an endpoint, {@code
+   * READONLY} may come from any replica.
+   */
+  private boolean isRefusal(String text) {
+    return (text.startsWith("-NOREPLICAS") && !replicasGood)
+        || (text.startsWith("-READONLY") && resolver == null)
+        || (text.startsWith("master_failover_state:") && !text.endsWith(":no-failover"));
+  }
+
+  private void reportReply(CompletableFuture<Result> pending, ProbeReply reply) {
     if (resolver == null) {
-      pending.complete(new Result(ProbeReply.ADMITTED));
+      pending.complete(new Result(reply));
       return;
     }
     resolver
@@ -142,7 +156,7 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
         .whenCompleteAsync(
             (node, failure) ->
                 pending.complete(
-                    new Result(failure == null ? ProbeReply.ADMITTED : ProbeReply.ERROR, node)),
+                    new Result(failure == null ? reply : ProbeReply.ERROR, node)),
             getContext().executor());
   }
 }

@@ -34,7 +34,7 @@ public record RespWriteClient(Dialer dialer, RespDialect dialect, Duration group
   @Override
   public AdmissionProbe createProbe(String node, EventLoop loop) {
     return new RespAdmissionProbe(
-        (handler, delivery) -> dialer.connectClient(node, loop, handler, delivery), dialect, null);
+        (handler, delivery) -> dialer.connectClient(node, loop, handler, delivery), dialect, null, dialer.getPlan().settings().database().nodes() - 1);
   }
 
   @Override

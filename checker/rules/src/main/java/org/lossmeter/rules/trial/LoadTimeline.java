@@ -43,19 +43,18 @@ final class LoadTimeline {
   }
 
   /**
-   * Returns when the writes of {@code worker} reached {@code node}: it acknowledged them, admitted
-   * a probe while they awaited its reply, or refused one.
+   * Returns when the writes of {@code worker} reached {@code node}: it acknowledged them, refused a
+   * probe, or admitted one within {@code waitTimes} while they awaited its reply.
    */
-  RangeSet findArrivalTimes(String worker, String node) {
+  RangeSet findArrivalTimes(String worker, String node, RangeSet waitTimes) {
     return selectLoad(listSamples(worker), sample -> sample.acknowledgedByNode().containsKey(node))
+        .union(findProbeTimes(worker, node, probe -> probe.reply() == ProbeReply.REFUSED))
         .union(
             findProbeTimes(
-                worker,
-                node,
-                probe ->
-                    probe.reply() == ProbeReply.REFUSED
-                        || (probe.reply() == ProbeReply.ADMITTED
-                            && probe.outstandingWriteCount() > 0)));
+                    worker,
+                    node,
+                    probe -> probe.reply() == ProbeReply.ADMITTED && probe.outstandingWriteCount() > 0)
+                .intersect(waitTimes));
   }
 
   /** Returns when {@code worker} ran, and had no write to send. */

@@ -43,6 +43,9 @@ final class PrimaryLoad {
   private final List<StepObservation> injections;
   private final long endMillis;
 
+  /** When the replication or a step gave its commits a reason to wait. */
+  private final RangeSet waitTimes;
+
   /** When lossmeter's own steps kept each worker from it. */
   private final Map<String, RangeSet> blockedByWorker;
 
@@ -53,13 +56,29 @@ final class PrimaryLoad {
     injections = round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
     endMillis = round.getEndMillis();
     acks = round.timeline().findAckTimes(getNode());
-    arrivals = uniteWorkers(worker -> round.timeline().findArrivalTimes(worker, getNode()));
+    waitTimes = findWaitTimes();
+    arrivals = uniteWorkers(worker -> round.timeline().findArrivalTimes(worker, getNode(), waitTimes));
     blockedByWorker =
         round.listWorkers().stream()
             .collect(
                 Collectors.toMap(
                     worker -> worker,
                     worker -> unite(injections.stream().map(step -> findBlock(step, worker)))));
+  }
+
+  /** If an async primary's commits wait for any other reason, its replicas catch up meanwhile. */
+  private RangeSet findWaitTimes() {
+    return round.synchronous()
+        ? createInterval(0, endMillis)
+        : unite(
+            injections.stream()
+                .filter(step -> !step.resolveProperties().external())
+                .filter(
+                    step ->
+                        access.affectsAnyWorker(step)
+                            ? getHoldMillis(step) > 0
+                            : step.targets().contains(getNode()) && !step.resolveProperties().affectsLinks())
+                .map(this::findEffectTimes));
   }
 
   String getNode() {
@@ -240,7 +259,7 @@ final class PrimaryLoad {
             worker ->
                 unite(
                     successors.stream()
-                        .map(node -> round.timeline().findArrivalTimes(worker, node))));
+                        .map(node -> round.timeline().findArrivalTimes(worker, node, waitTimes))));
     RangeSet stuck =
         uniteUnblocked(
             worker ->

@@ -1,5 +1,7 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.recording.observation.Observations;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +23,7 @@ import org.lossmeter.recording.observation.StepObservation;
  * @param hookReports the events in which a hook of this round printed that its fault is applied
  * @param routed whether the load passes a router or {@code database.endpoint}
  * @param builtinManager whether the failover tool is lossmeter's own, which stops no server
+ * @param synchronous whether the commits of some node may wait for a replica
  */
 public record RoundLoad(
     TrialFacts facts,
@@ -28,7 +31,8 @@ public record RoundLoad(
     LoadTimeline timeline,
     List<Event> hookReports,
     boolean routed,
-    boolean builtinManager) {
+    boolean builtinManager,
+    boolean synchronous) {
   /** An agent's clock is aligned with the controller's to within a round trip. */
   private static final long CLOCK_TOLERANCE_MILLIS = 100;
 
@@ -54,7 +58,19 @@ public record RoundLoad(
             startMillis - CLOCK_TOLERANCE_MILLIS, observed.samples().endMillis()),
         trial.settings().at("/database").hasNonNull("endpoint")
             || !facts.topology().listProcesses(ProcessKind.ROUTER).isEmpty(),
-        trial.settings().at("/failover/manager").asText("builtin").equals("builtin"));
+        trial.settings().at("/failover/manager").asText("builtin").equals("builtin"),
+ mayCommitsWait(trial));
+  }
+
+  /** Where the nodes' settings differ, one of them may be synchronous in an async trial. */
+  private static boolean mayCommitsWait(TrialRecord trial) {
+    return !trial.settings().at("/replication/mode").asText().equals("async")
+        || trial.settings().at("/load/wait_for_fsync").asBoolean()
+        || Objects.requireNonNullElse(trial.observations(), Observations.NONE).servers().stream()
+                .map(ServerObservation::listSettingsBeforeFault)
+                .distinct()
+                .count()
+            > 1;
   }
 
   StepObservation getFirstInjection() {

@@ -172,6 +172,7 @@ class ExternalWindowTest {
     FakeTrial trial =
         new FakeTrial(
             "database.type=" + type,
+            "replication.mode=semi-sync",
             override,
             "load.timeout=2s",
             "fault.steps=[{action: external, hook: stop, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: external, hook: kill, target: primary}]");

@@ -32,8 +32,18 @@ class IdlePrimaryTest {
                 .formatted(peers, FakeTrial.KILL));
     trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
     trial.worker.probeReply = commitWaits ? ADMITTED : SILENT;
+    trial.cluster.primarySynchronous = commitWaits;
 
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
+  /** The primary's commits hang for a reason that is no part of the fault. */
+  @Test
+  void admittedProbesAreNoLoadOnAnAsyncPrimary() {
+    FakeTrial trial = createIdleTrial("link-delay, peers: replicas, delay: 1s");
+    trial.worker.probeReply = ADMITTED;
+
+    assertThat(isIdleAtFault(trial)).isTrue();
   }
 
   @ParameterizedTest
@@ -189,7 +199,7 @@ class IdlePrimaryTest {
     return new FakeTrial(
         "database.type=" + database,
         "failover.manager=" + manager,
-        "replication.mode=async",
+        "replication.mode=semi-sync",
         "fault.steps=[" + steps + "]");
   }
 
