@@ -1,5 +1,7 @@
 # Patroni's demotion right after a cancelled commit counted as an idle primary
 
+Fixed in 0.4.0 by [admission probes](admission-probes.md). The rest describes 0.3.0.
+
 **Found by** an independent tester (a model) of the connectors, in one `split-brain` round.
 
 **Symptom.** The round had the reason "no write was seen to reach the primary", although the acks lasted until the step. Eight further real rounds did not repeat it, so

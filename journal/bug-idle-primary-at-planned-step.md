@@ -1,4 +1,6 @@
-# `zero_loss` although no write reached the primary (narrowed, still open)
+# `zero_loss` although no write reached the primary
+
+Fixed in 0.4.0 by [admission probes](admission-probes.md). The rest describes 0.3.0.
 
 **Found by** an independent tester (a model).
 

@@ -1,4 +1,6 @@
-# Idle time before an external partition can pass as load (narrowed, still open)
+# Idle time before an external partition can pass as load
+
+Fixed in 0.4.0 by [admission probes](admission-probes.md). The rest describes 0.3.0.
 
 **Found by** a reading of the journal (by a model), and reproduced in virtual time and on an existing Redis cluster.
 

@@ -1,5 +1,7 @@
 # A waiting commit stood for load, although the clients' cancels no longer arrived
 
+Fixed in 0.4.0 by [admission probes](admission-probes.md). The rest describes 0.3.0.
+
 **Found by** an independent tester (a model) of [the fix for stopped replicas](bug-stopped-replicas-idle-later-step.md).
 
 **Symptom.** PostgreSQL's replicas were killed, a proxy then held the clients' requests, and the primary was killed 7 s later: `zero_loss`. With load, the

@@ -79,7 +79,8 @@ record AttachedNodeCheck(
     if (plan.settings().database().endpoint() != null) {
       return;
     }
-    long ownCount = load.clients() / load.clientsPerConnection() + ADMINISTRATIVE_SESSIONS;
+    long ownCount =
+        load.clients() / load.clientsPerConnection() + load.workers() + ADMINISTRATIVE_SESSIONS;
     long otherCount =
         sampleOtherConnections(Long.parseLong(variables.getText("max_connections")) - ownCount);
     String consequence =

@@ -10,7 +10,11 @@ import org.lossmeter.adapters.sql.SqlSession;
  * @param confirming whether the node's receiver confirms its source's commits
  */
 record SemiSyncStatus(
-    boolean active, long replicaCount, long waitingSessionCount, long confirmedCommitCount, boolean confirming) {
+    boolean active,
+    long replicaCount,
+    long waitingSessionCount,
+    long confirmedCommitCount,
+    boolean confirming) {
   static SemiSyncStatus queryStatus(SqlSession session) throws SQLException {
     ServerVariables variables =
         ServerVariables.queryVariables(

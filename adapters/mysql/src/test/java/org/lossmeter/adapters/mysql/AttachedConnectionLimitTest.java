@@ -22,8 +22,10 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.LoadSession;
+import org.lossmeter.adapters.testkit.ProbeSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.RowSink;
+import org.lossmeter.recording.history.ProbeReply;
 
 @Tag("extended")
 class AttachedConnectionLimitTest {
@@ -40,15 +42,19 @@ class AttachedConnectionLimitTest {
     MysqlStatements.executeStatements(
         cluster,
         NODE_1,
-        "ALTER USER %s WITH MAX_USER_CONNECTIONS %s".formatted(login.user(), clientCount + 4));
+        "ALTER USER %s WITH MAX_USER_CONNECTIONS %s".formatted(login.user(), clientCount + 6));
     String clients = "load.clients=" + clientCount;
-    AdapterContext context = cluster.createAttachedContext(login, clients);
+    AdapterContext context = cluster.createAttachedContext(login, clients, "load.workers=2");
 
     try (ClusterObserver observer = Adapters.find(type).createClusterObserver(context);
         LoadSession load = new LoadSession(context);
+        ProbeSession firstProbe = new ProbeSession(context, NODE_1);
+        ProbeSession secondProbe = new ProbeSession(context, NODE_1);
         RowReader reader = Adapters.find(type).createRowReader(context)) {
       observer.initializeCluster();
       MysqlStatements.runWithRetries(() -> observer.confirmReplication(NODE_1));
+      assertThat(firstProbe.sendProbe().join()).isEqualTo(ProbeReply.ADMITTED);
+      assertThat(secondProbe.sendProbe().join()).isEqualTo(ProbeReply.ADMITTED);
       for (int index = 0; index < clientCount; index++) {
         assertThat(ServerCluster.awaitReply(load.sendWrite(NODE_1, "write" + index)))
             .isEqualTo("ACKNOWLEDGED");

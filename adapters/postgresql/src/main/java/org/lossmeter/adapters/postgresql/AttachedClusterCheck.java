@@ -78,7 +78,9 @@ record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettin
   void checkConnectionLimits() throws IOException {
     LoadSettings load = settings.load();
     int loadCount =
-        settings.database().endpoint() == null ? load.clients() / load.clientsPerConnection() : 0;
+        settings.database().endpoint() == null
+            ? load.clients() / load.clientsPerConnection() + load.workers()
+            : 0;
     int requiredCount = Math.max(loadCount, READ_CONNECTION_COUNT) + STATUS_CONNECTION_COUNT;
     for (String node : nodes) {
       Map.Entry<String, Long> limit =

@@ -94,7 +94,8 @@ final class RedisWriteClient implements WriteClient {
 
   @Override
   public AdmissionProbe createProbe(String node, EventLoop loop) {
-    return new RespAdmissionProbe(createConnector(node, loop), dialect, resolver, plan.settings().database().nodes() - 1);
+    return new RespAdmissionProbe(
+        createConnector(node, loop), dialect, resolver, plan.settings().database().nodes() - 1);
   }
 
   private BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> createConnector(

@@ -41,12 +41,14 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   private boolean replicasGood;
 
   /**
-   * {@code replicaCount} is that of a healthy primary. The other parameters are those of {@link RespWriteConnection#connect}.
+   * {@code replicaCount} is that of a healthy primary. The other parameters are those of {@link
+   * RespWriteConnection#connect}.
    */
   public RespAdmissionProbe(
       BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
       RespDialect dialect,
-      @Nullable NodeResolver resolver, int replicaCount) {
+      @Nullable NodeResolver resolver,
+      int replicaCount) {
     this.replicaCount = replicaCount;
     this.connector = connector;
     this.dialect = dialect;
@@ -155,8 +157,7 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
         .resolveNode(replicationId)
         .whenCompleteAsync(
             (node, failure) ->
-                pending.complete(
-                    new Result(failure == null ? reply : ProbeReply.ERROR, node)),
+                pending.complete(new Result(failure == null ? reply : ProbeReply.ERROR, node)),
             getContext().executor());
   }
 }

@@ -34,7 +34,10 @@ public record RespWriteClient(Dialer dialer, RespDialect dialect, Duration group
   @Override
   public AdmissionProbe createProbe(String node, EventLoop loop) {
     return new RespAdmissionProbe(
-        (handler, delivery) -> dialer.connectClient(node, loop, handler, delivery), dialect, null, dialer.getPlan().settings().database().nodes() - 1);
+        (handler, delivery) -> dialer.connectClient(node, loop, handler, delivery),
+        dialect,
+        null,
+        dialer.getPlan().settings().database().nodes() - 1);
   }
 
   @Override

@@ -53,7 +53,8 @@ final class LoadTimeline {
             findProbeTimes(
                     worker,
                     node,
-                    probe -> probe.reply() == ProbeReply.ADMITTED && probe.outstandingWriteCount() > 0)
+                    probe ->
+                        probe.reply() == ProbeReply.ADMITTED && probe.outstandingWriteCount() > 0)
                 .intersect(waitTimes));
   }
 

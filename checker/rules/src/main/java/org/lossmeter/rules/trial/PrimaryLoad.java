@@ -57,7 +57,8 @@ final class PrimaryLoad {
     endMillis = round.getEndMillis();
     acks = round.timeline().findAckTimes(getNode());
     waitTimes = findWaitTimes();
-    arrivals = uniteWorkers(worker -> round.timeline().findArrivalTimes(worker, getNode(), waitTimes));
+    arrivals =
+        uniteWorkers(worker -> round.timeline().findArrivalTimes(worker, getNode(), waitTimes));
     blockedByWorker =
         round.listWorkers().stream()
             .collect(
@@ -77,7 +78,8 @@ final class PrimaryLoad {
                     step ->
                         access.affectsAnyWorker(step)
                             ? getHoldMillis(step) > 0
-                            : step.targets().contains(getNode()) && !step.resolveProperties().affectsLinks())
+                            : step.targets().contains(getNode())
+                                && !step.resolveProperties().affectsLinks())
                 .map(this::findEffectTimes));
   }
 

@@ -1,7 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.recording.observation.Observations;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +12,9 @@ import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.RoundSamples;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
@@ -59,7 +59,7 @@ public record RoundLoad(
         trial.settings().at("/database").hasNonNull("endpoint")
             || !facts.topology().listProcesses(ProcessKind.ROUTER).isEmpty(),
         trial.settings().at("/failover/manager").asText("builtin").equals("builtin"),
- mayCommitsWait(trial));
+        mayCommitsWait(trial));
   }
 
   /** Where the nodes' settings differ, one of them may be synchronous in an async trial. */

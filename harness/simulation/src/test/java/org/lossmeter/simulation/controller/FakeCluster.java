@@ -39,7 +39,6 @@ final class FakeCluster implements ClusterPort {
   /** Whether the files of database-1 alone make it wait for a replica. */
   boolean primarySynchronous;
 
-
   /** The offset in each status that is set from now on. */
   long offset;
 
@@ -136,7 +135,13 @@ final class FakeCluster implements ClusterPort {
   @Override
   public CompletableFuture<ServerObservation> describeServer(String node) {
     return CompletableFuture.completedFuture(
-        new ServerObservation(node, version, new TreeMap<>(primarySynchronous && node.equals("database-1") ? Map.of("fsync", fsync, "synchronous", "on") : Map.of("fsync", fsync))));
+        new ServerObservation(
+            node,
+            version,
+            new TreeMap<>(
+                primarySynchronous && node.equals("database-1")
+                    ? Map.of("fsync", fsync, "synchronous", "on")
+                    : Map.of("fsync", fsync))));
   }
 
   @Override

@@ -1,0 +1,69 @@
+# Admission probes, and one rule for the load
+
+## Problem
+
+`zero_loss` needs load on the primary at the fault, and the controller inferred it from acks. A missing ack means either that no write arrived or
+that its commit waits. Nine classes told the two apart with exceptions for each step type, a query for waiting commits, heartbeats and the stated
+`failover.detection_timeout`. They stored only their conclusion, so `analyze` could not correct it. Each fix narrowed one case and opened another.
+Version 0.3.0 had four known false `zero_loss` verdicts and three needlessly inconclusive ones from this code; the files
+[bug-idle-primary-at-planned-step.md](bug-idle-primary-at-planned-step.md) and [bug-overstated-detection-timeout.md](bug-overstated-detection-timeout.md) have the history.
+
+## Options
+
+A prototype ran each candidate on PostgreSQL, MySQL and Redis while no ack arrived.
+
+| Candidate | Result |
+|---|---|
+| Ask the primary whether a commit waits (0.3.0) | A commit goes on waiting after its client's route has stalled |
+| Unacknowledged TCP bytes | 0 in every case, with and without a stalled proxy |
+| A real row that is rolled back | Waits for MySQL's fsync, so a disk stall looks like a stalled route |
+| A write of zero rows, from the workers | Admitted 20 of 20 times while commits waited for a replica or for an fsync (except Redis's), silent behind a stalled proxy or a lock, refused by a read-only server. 100 probes moved no log position |
+
+The last one was chosen. [The manual](../docs/load-evidence.md) has the rule.
+
+## Decisions within it
+
+- **The probe's connection is opened with the load's.** At the fault, waiting commits may have used up the server's connections, and a router may lead elsewhere.
+  A silent probe keeps its connection until the load has a newer one, because MySQL counts abandoned handshakes against the host.
+- **Workers sample, and the controller fetches.** The controller's own polls have gaps when it is stopped or replaced, and are 2 s apart with 1,000 workers.
+- **Samples are merged intervals.** One line of counters per 100 ms would be about 200 lines per worker and round, and all of an attempt's decisions share 8 MiB.
+  Merged, they took 210 to 270 compressed bytes per worker and round in six of seven Redis trials, and 670 in the seventh. That lowers the most rounds of a trial with 1,000 workers from 143 to 22,
+  and of one with 30 from 520 to 437. Up to 21 workers, the limit of that eight-step fault is unchanged.
+- **`disconnected` is a reply of its own.** Patroni stops a primary to demote it. That differs from an unrelated hang only in that connections are refused.
+- **A hook's exit dates nothing.** A hook that cuts off the clients and exits, and one whose background job partitions the replicas later, give equal observations. 0.3.0
+  separated them with heartbeats on two of the databases, and otherwise trusted the exit. A real row from the controller would separate them everywhere, but every real row must be reserved in the ledger,
+  and it could become an errant transaction. The hook now says when its fault is in effect. That matters only if the controller still reaches the primary.
+- **Redis's `FAILOVER` is observed** in `master_failover_state`. Excusing all silence during a hook would have hidden an unrelated stall.
+
+## Wrong guesses
+
+- *Every refusal shows load.* The oracle's `idle_before_operator_partition` blocks the load with `min-replicas-to-write 9`, which by reading would have been `zero_loss`. `NOREPLICAS` now
+  counts only if a replica is not good, and `MISCONF` never.
+- *Every admitted probe with outstanding writes shows load.* An async primary whose disk hangs admits probes while its replicas catch up. There it counts only during lossmeter's own delays.
+- *Only Redis is silent during a disk stall.* The built-in database is too, once the manager fences it, because the fence waits for the disk.
+
+## The new rule beside the old one
+
+Both rules judged the same recordings of random simulated trials, in which the controller ran the old watches and collected the samples.
+
+| Seeds | Rounds | Same verdict | `zero_loss` to inconclusive | Inconclusive to `zero_loss` |
+|---|--:|--:|--:|--:|
+| 0 to 1,499, first version | 3,368 | 3,334 | 34 | 0 |
+| 1,500 to 5,499, after two fixes | 9,005 | 9,003 | 2 | 0 |
+
+| Differences | Cause |
+|---|---|
+| 21 of the 34, all `under_load` | In the two that were traced, the restart of dead nodes had moved the end of the effects past the last sample. The rule now ends with the samples |
+| 13 of the 34, in six trials | The fence during a disk stall, as above |
+| Seed 4,087, both rounds | The step `fault` came 516 ms after a promotion, before any client had found the new primary. The old watch sampled every 250 ms and missed it. The new verdict is right |
+
+The simulation has no hooks, routers or real servers, and the oracle did not run both rules. The scripted tests cover those cases, and differ as follows.
+
+| Scenario | 0.3.0 | Now |
+|---|---|---|
+| A silent primary during a hook on it, a `disk-delay`, or a disk stall of any server but Redis | Excused | Idle, unless probes are admitted |
+| 3 s of silence under a client delay or periodic pause of 500 ms | Excused by ten times the delay | Idle; the allowance is four times |
+| A silent primary under Sentinel whose commits had waited | Excused as a demotion | Idle |
+| A router's clients are silent, not refused, during an election | Excused | Idle |
+| A hook's partition that only the detection timeout, the hook's exit, a heartbeat or log positions dated | Conclusive | Idle, unless commits wait, the controller loses the primary, or the hook prints `applied` |
+| Commits wait, but a replica confirms one meanwhile; or they wait beyond `load.timeout` with cancelling clients | Idle | Load, if probes are admitted, because the writes then arrive |
