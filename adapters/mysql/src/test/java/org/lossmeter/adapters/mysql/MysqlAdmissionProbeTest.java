@@ -12,6 +12,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
@@ -35,11 +37,12 @@ class MysqlAdmissionProbeTest {
       assertThat(ProbeSession.probeOnce(cluster.getContext(), NODE_1)).isEqualTo(ProbeReply.ERROR);
     }
     changeLoadUser("ALTER USER %s WITH MAX_USER_CONNECTIONS 0");
-    changeLoadUser("REVOKE INSERT ON *.* FROM %s");
-    assertThatThrownBy(() -> ProbeSession.probeOnce(cluster.getContext(), NODE_1))
+    changeLoadUser("CREATE USER %s_other IDENTIFIED BY 'secret'");
+    AdapterContext unprivileged =
+        cluster.createAttachedContext(new DatabaseLogin(NodeSchema.LOAD_USER + "_other", "secret"));
+    assertThatThrownBy(() -> ProbeSession.probeOnce(unprivileged, NODE_1))
         .hasCauseInstanceOf(PermanentSetupException.class)
         .hasMessageContaining("needs INSERT and SELECT");
-    changeLoadUser("GRANT INSERT ON *.* TO %s");
 
     AdmissionProbeCheck.checkProbes(cluster);
   }
