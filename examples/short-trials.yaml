@@ -1,7 +1,7 @@
-# Many failovers under a light load: 312 rounds of each fault.
-# 299 clean ones bound a fault's chance of losing writes below 1% (95%).
+# Many failovers under a light load: 65 trials of 10 rounds for each fault.
+# 60 clean ones bound a fault's chance of losing writes below 1% (95%).
 faults: all
-repeats: 12
+repeats: 65
 settings:
   load: {clients: 40, workers: 2, rate: 4_000}
 
@@ -10,12 +10,13 @@ profiles:
   safe-semi-sync:
     settings:
       replication.mode: semi-sync
-      fault.count: 26
-      load.duration: 130s
+      fault.count: 10
+      load.duration: 50s
 
+  # A yes needs a loss of this profile under each fault.
   async-control:
     expect: loss
-    repeats: 1
+    repeats: 3
     settings:
       replication.mode: async
       fault.count: 10

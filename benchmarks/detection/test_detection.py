@@ -1,8 +1,10 @@
+import random
 import tempfile
 import unittest
 from pathlib import Path
 
 from build import ROOT_DIRECTORY, apply_patch, find_patches
+from correlation import estimate_correlation
 from measure import PRESETS, is_needed, plan_trials
 from summarize import Cost, compute_detection_cost
 
@@ -42,3 +44,13 @@ class DetectionTest(unittest.TestCase):
     def test_trial_without_counts_adds_time_and_no_failover(self):
         records = [create_record(0, 0, 20, []), create_record(0, 1, 8, [0, 0])]
         self.assertEqual(compute_detection_cost(records), Cost(False, 2, 28))
+
+    def test_estimate_finds_the_correlation_of_beta_binomial_trials(self):
+        generator = random.Random(1)
+        for expected in (0.001, 0.2):
+            size = 1 / expected - 1
+            groups = []
+            for mean in (0.1, 0.6):
+                rates = [generator.betavariate(mean * size, (1 - mean) * size) for _ in range(500)]
+                groups.append([(sum(generator.random() < rate for _ in range(26)), 26) for rate in rates])
+            self.assertAlmostEqual(estimate_correlation(groups), expected, delta=0.02)

@@ -1,5 +1,6 @@
 package org.lossmeter.cli;
 
+import org.lossmeter.report.PooledReportCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,19 +24,16 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description = {
-      "Checks a campaign's or a trial's results against its recordings.",
+      "Checks the results and reports of a campaign, trial or pooled report against the recordings.",
       "Exits with 0 if everything matches, whatever the verdict, and otherwise with 4."
     })
 final class VerifyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A campaign directory or a trial directory.")
+  @Parameters(paramLabel = "DIR", description = "The --output directory of a campaign, a trial or a report.")
   Path directory;
 
   @Override
   public Integer call() throws IOException {
-    Verification verification =
-        Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON))
-            ? verifyCampaign()
-            : Verification.verifyTrial(directory);
+    Verification verification = verifyDirectory();
     if (!verification.problems().isEmpty()) {
       return reportProblems(directory, verification.problems());
     }
@@ -46,6 +44,12 @@ final class VerifyCommand implements Callable<Integer> {
     for (String correction : verification.corrections()) {
       StandardOutput.printText("Correction: " + correction + "\n");
     }
+    if (verification.uncheckedReportCount() > 0) {
+      StandardOutput.printText(
+          "Not checked: "
+              + Numbers.formatCount(verification.uncheckedReportCount(), "report file")
+              + " that another build wrote. Verify with that build, or read the results with report or analyze.\n");
+    }
     return ExitCode.OK;
   }
 
@@ -54,6 +58,15 @@ final class VerifyCommand implements Callable<Integer> {
     System.err.println("lossmeter: " + directory + " failed verification:");
     problems.forEach(problem -> System.err.println("  " + problem));
     return VerdictExitCode.of(Verdict.INVALID);
+  }
+
+  private Verification verifyDirectory() throws IOException {
+    if (Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON))) {
+      return verifyCampaign();
+    }
+    return PooledReportCheck.matchesDirectory(directory)
+        ? PooledReportCheck.verifyDirectory(directory)
+        : Verification.verifyTrial(directory);
   }
 
   private Verification verifyCampaign() throws IOException {
@@ -68,6 +81,6 @@ final class VerifyCommand implements Callable<Integer> {
                 BackupCheck.listProblems(List.of(directory), snapshot.result().trials()))
             .flatMap(List::stream)
             .toList(),
-        listed.corrections());
+        listed.corrections(), listed.uncheckedReportCount());
   }
 }

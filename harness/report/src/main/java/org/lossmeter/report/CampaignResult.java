@@ -1,5 +1,6 @@
 package org.lossmeter.report;
 
+import org.lossmeter.common.BuildInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.lossmeter.settings.reader.FaultReader;
  * is a pure function of {@code campaigns}, {@code scope}, {@code settings}, {@code trials} and
  * {@code targetBound}.
  *
+ * @param reportBuildVersion the build that computed and worded this result
  * @param profiles the answer for each profile under test
  * @param findings everything that stands against zero loss; empty if and only if the verdict is
  *     zero loss
@@ -42,6 +44,7 @@ import org.lossmeter.settings.reader.FaultReader;
  */
 public record CampaignResult(
     int formatVersion,
+    String reportBuildVersion,
     List<ProfileAnswer> profiles,
     Verdict verdict,
     String headline,
@@ -64,6 +67,7 @@ public record CampaignResult(
       throw new IllegalArgumentException(
           "targetBound is " + targetBound + "; expected " + Answer.MIN_TARGET + " to below 1");
     }
+    Objects.requireNonNull(reportBuildVersion, "reportBuildVersion");
     findings = List.copyOf(findings);
     rows = List.copyOf(rows);
     Objects.requireNonNull(totals, "totals");
@@ -103,6 +107,7 @@ public record CampaignResult(
     List<CampaignChange> changes = CampaignChanges.listChanges(input);
     return new CampaignResult(
         FORMAT_VERSION,
+        BuildInfo.getVersion(),
         tested.stream().map(view -> ProfileAnswer.of(view, changes)).toList(),
         assessment.verdict(),
         Headline.format(assessment.verdict(), tested, assessment.totals()),

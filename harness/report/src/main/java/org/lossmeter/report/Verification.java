@@ -1,5 +1,6 @@
 package org.lossmeter.report;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +24,12 @@ import org.lossmeter.result.TrialSummary;
  *
  * @param problems one line per mismatch; empty if everything agrees
  * @param corrections one line per intact result of an earlier format that now reads differently
+ * @param uncheckedReportCount report files of other builds, which this one cannot reproduce
  */
-public record Verification(int recordingCount, List<String> problems, List<String> corrections) {
+public record Verification(int recordingCount, List<String> problems, List<String> corrections, int uncheckedReportCount) {
+  static final Verification EMPTY = new Verification(0, List.of(), List.of(), 0);
+  static final Verification UNCHECKED_REPORT = new Verification(0, List.of(), List.of(), 1);
+
   static final String TOTALS_PROBLEM =
       "campaign.json: the verdict, rows or totals differ from those that its attempts give";
 
@@ -33,19 +38,39 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
   /** Deep enough for {@code trials/TRIAL/ATTEMPT}. */
   private static final int MAX_ATTEMPT_DEPTH = 2;
 
-  /** Checks a trial's recording, and that it reproduces {@code result.json} byte for byte. */
+  static Verification ofProblem(String problem) {
+    return new Verification(0, List.of(problem), List.of(), 0);
+  }
+
+  static Verification combine(List<Verification> parts) {
+    return new Verification(
+        parts.stream().mapToInt(Verification::recordingCount).sum(),
+        parts.stream().flatMap(part -> part.problems().stream()).toList(),
+        parts.stream().flatMap(part -> part.corrections().stream()).toList(),
+        parts.stream().mapToInt(Verification::uncheckedReportCount).sum());
+  }
+
+  /** Checks a trial's recording, and that it reproduces {@code result.json} and {@code report.html}. */
   public static Verification verifyTrial(Path trialDirectory) throws IOException {
     Path recordingDirectory = TrialFiles.locateRecording(trialDirectory);
     Path resultFile =
         recordingDirectory.toAbsolutePath().normalize().resolveSibling(TrialFiles.RESULT);
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     ResultCheck check = ResultCheck.compareResult(resultFile, result);
-    return new Verification(
-        1, check.problem().stream().toList(), check.correction().stream().toList());
+    Verification verification =
+        new Verification(1, check.problem().stream().toList(), check.correction().stream().toList(), 0);
+    return verification.addTrialReport(Objects.requireNonNull(resultFile.getParent()), result, "");
+  }
+
+  /** Adds the check of the trial's report, unless its result has already failed. */
+  private Verification addTrialReport(Path trialDirectory, TrialResult result, String prefix) throws IOException {
+    return problems.isEmpty()
+        ? combine(List.of(this, StoredReports.verifyTrialReport(trialDirectory, result, prefix)))
+        : this;
   }
 
   /**
-   * Checks every attempt of {@code campaign}, its totals and verdict, and that it omits no
+   * Checks every attempt of {@code campaign}, its totals, verdict and report files, and that it omits no
    * recording.
    */
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
@@ -60,7 +85,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
 
   /**
    * Like {@link #verifyCampaign}, but only hashes an attempt whose files match its {@link
-   * SummaryCache}, and permits the recordings that only {@code counted} lists.
+   * SummaryCache}, ignores the report files, and permits the recordings that only {@code counted} lists.
    */
   public static Verification verifyWithCache(
       Path campaignDirectory, CampaignResult campaign, CampaignResult counted) throws IOException {
@@ -94,11 +119,10 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
       }
     }
     Optional<LegacyCampaign> legacy = CampaignFiles.findLegacyCampaign(campaignDirectory);
-    for (Verification attempt :
-        verifyAttempts(campaignDirectory, campaign, counted, useCache, legacy.isPresent())) {
-      problems.addAll(attempt.problems());
-      corrections.addAll(attempt.corrections());
-    }
+    Verification attempts =
+        combine(verifyAttempts(campaignDirectory, campaign, counted, useCache, legacy.isPresent()));
+    problems.addAll(attempts.problems());
+    corrections.addAll(attempts.corrections());
     campaign
         .settings()
         .forEach(
@@ -110,7 +134,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     if (problems.isEmpty() && legacy.isPresent()) {
       problems.addAll(legacy.get().listProblems(campaign));
       corrections.addAll(legacy.get().listCorrections(campaign));
-    } else if (problems.isEmpty() && !campaign.recompute().equals(campaign)) {
+    } else if (problems.isEmpty() && !StoredReports.isConsistent(campaign)) {
       problems.add(TOTALS_PROBLEM);
     }
     if (!running) {
@@ -120,8 +144,17 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
               MAX_ATTEMPT_DEPTH,
               listDirectories(campaignDirectory, counted)));
     }
-    return new Verification(
-        listDirectories(campaignDirectory, campaign).size(), problems, corrections);
+    Verification results =
+        new Verification(listDirectories(campaignDirectory, campaign).size(), problems, corrections, attempts.uncheckedReportCount());
+    if (useCache || !problems.isEmpty()) {
+      return results;
+    }
+    return combine(
+        List.of(
+            results,
+            legacy.isPresent()
+                ? StoredReports.countLegacyReports(campaignDirectory)
+                : StoredReports.verifyCampaignReports(campaignDirectory, campaign)));
   }
 
   private static Set<Path> listDirectories(Path campaignDirectory, CampaignResult campaign) {
@@ -154,8 +187,8 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
             .toList(),
         entry ->
             useCache && matchesCache(campaignDirectory, entry.getKey(), entry.getValue())
-                ? new Verification(1, List.of(), List.of())
-                : verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue(), imported));
+                ? new Verification(1, List.of(), List.of(), 0)
+                : verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue(), imported, /* withReport= */ !useCache));
   }
 
   private static boolean matchesCache(
@@ -176,8 +209,8 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
   }
 
   /** If the campaign is {@code imported}, {@link LegacyCampaign} checks its stored entries. */
-  private static Verification verifyAttempt(
-      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, boolean imported)
+  static Verification verifyAttempt(
+      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, boolean imported, boolean withReport)
       throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
@@ -188,10 +221,13 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
             ? check.problem()
             : checkEntry(campaignDirectory, trial, attempt, result, imported);
     String prefix = attempt.directory() + ": ";
-    return new Verification(
-        1,
-        problem.map(prefix::concat).stream().toList(),
-        check.correction().map(prefix::concat).stream().toList());
+    Verification verification =
+        new Verification(
+            1,
+            problem.map(prefix::concat).stream().toList(),
+            check.correction().map(prefix::concat).stream().toList(),
+            0);
+    return withReport ? verification.addTrialReport(directory, result, prefix) : verification;
   }
 
   private static Optional<String> checkEntry(
@@ -203,7 +239,7 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
       throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
 
-    if (!imported
+    if (!(imported && result.legacy() != null)
         && !AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
       return Optional.of("the entry in campaign.json differs from the recording");
     }

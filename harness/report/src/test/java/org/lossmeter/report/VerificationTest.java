@@ -43,7 +43,7 @@ class VerificationTest {
     Path moved = Files.move(campaign.directory, campaign.directory.resolveSibling("moved"));
 
     assertThat(Verification.verifyCampaign(moved, CampaignFiles.read(moved)))
-        .isEqualTo(new Verification(2, List.of(), List.of()));
+        .isEqualTo(new Verification(2, List.of(), List.of(), 0));
   }
 
   @ParameterizedTest

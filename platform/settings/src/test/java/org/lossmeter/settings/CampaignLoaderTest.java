@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 
+import org.lossmeter.common.UsageException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,41 @@ class CampaignLoaderTest {
         .filteredOn(PlannedTrial::calibration)
         .extracting(PlannedTrial::profile)
         .containsExactly("calibration");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''                                      | 0.2  | ''
+          correlation: 5%                         | 0.05 | ''
+          correlation: 0                          | 0    | ''
+          accept_unproven: []                     | 0.2  | ''
+          accept_unproven: Kill_9                 | 0.2  | kill-9
+          accept_unproven: [planned, switchover]  | 0.2  | planned switchover
+          accept_unproven: all                    | 0.2  | kill-9 one-way-partition planned pause
+          """)
+  void readsWhatAnswersMayAssume(String line, double expectedCorrelation, String expectedFaults) {
+    AnswerSettings settings = loadCampaign(CAMPAIGN + line).answerSettings();
+
+    assertThat(settings.correlation()).isEqualTo(expectedCorrelation);
+    assertThat(String.join(" ", settings.acceptUnproven())).isEqualTo(expectedFaults);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          correlation: 1.5        | a number from 0 to 1
+          correlation: -0.1       | a number
+          accept_unproven: kill9  | one of the campaign's faults: kill-9
+          """)
+  void refusesAnInvalidAssumption(String line, String expected) {
+    assertThatThrownBy(() -> loadCampaign(CAMPAIGN + line))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContainingAll(line.split(":", 2)[0], expected);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.lossmeter.rules.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -14,9 +15,9 @@ import org.lossmeter.result.Verdict;
 
 /**
  * Simulates pools whose true risk per round equals the target. Their user evaluates the pool after
- * every trial and stops at the first yes, which is false. The campaigns state the default
- * correlation, or a lower one that is true.
+ * every trial and stops at the first yes, which is false. The campaigns state at least the true correlation.
  */
+@Tag("extended")
 class FalseYesRateTest {
   private static final int POOL_COUNT = Integer.getInteger("pool.seeds", 1_000);
   private static final int TRIALS_PER_NIGHT = 5;

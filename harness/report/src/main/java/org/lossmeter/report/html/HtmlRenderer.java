@@ -2,6 +2,7 @@ package org.lossmeter.report.html;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.lossmeter.report.view.RerunCommand;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
@@ -87,7 +88,8 @@ public final class HtmlRenderer {
                 batch, next -> renderAttempt(baseDirectory, next.bar(), next.rank())));
       }
       String section = rendered.remove();
-      byteCount += section.getBytes(UTF_8).length;
+      // The launcher must not decide which attempts get a section.
+      byteCount += RerunCommand.normalizeLauncher(section).getBytes(UTF_8).length;
       sections.put(candidate.bar().entries().get(candidate.rank()).attempt().directory(), section);
     }
     return sections;

@@ -15,7 +15,7 @@ import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
 /** Builds the shell command that runs a trial again with the same seed. Immutable. */
-final class RerunCommand {
+public final class RerunCommand {
   /** A distribution's launcher is on PATH. That of a source checkout sets the property. */
   private static final String LAUNCHER = System.getProperty("lossmeter.launcher", "lossmeter");
 
@@ -29,6 +29,11 @@ final class RerunCommand {
     this.settings = settings;
     this.diagnosis = diagnosis;
     valuesByKey.putAll(values);
+  }
+
+  /** Returns {@code text} with the commands that a distribution's launcher would have written. */
+  public static String normalizeLauncher(String text) {
+    return text.replace("./lossmeter trial ", "lossmeter trial ");
   }
 
   /** Returns empty if this build cannot decode {@code recordedSettings}. */

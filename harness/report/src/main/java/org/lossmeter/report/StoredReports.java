@@ -1,0 +1,103 @@
+package org.lossmeter.report;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.report.html.HtmlRenderer;
+import org.lossmeter.report.view.RerunCommand;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
+
+/**
+ * Compares report files with those that verified results give. An absent file claims nothing, and
+ * passes. Another build may word a report differently, so its reports are noted as unchecked.
+ */
+final class StoredReports {
+  private interface Renderer {
+    String renderReport() throws IOException;
+  }
+
+  private StoredReports() {}
+
+  /** {@code result} must come from an undamaged recording. */
+  static Verification verifyTrialReport(Path trialDirectory, TrialResult result, String prefix)
+      throws IOException {
+    return verifyFile(
+        trialDirectory.resolve(TrialFiles.REPORT),
+        prefix,
+        Objects.requireNonNull(result.trial()).buildVersion(),
+        () -> HtmlRenderer.renderTrial(trialDirectory, result));
+  }
+
+  /**
+   * Returns whether the conclusions of {@code stored} follow from its attempts. The wording counts
+   * only if this build chose it.
+   */
+  static boolean isConsistent(CampaignResult stored) {
+    CampaignResult expected = stored.recompute();
+    return stored.reportBuildVersion().equals(expected.reportBuildVersion())
+        ? stored.equals(expected)
+        : listConclusions(stored).equals(listConclusions(expected));
+  }
+
+  private static List<?> listConclusions(CampaignResult result) {
+    return List.of(
+        result.verdict(),
+        result.totals(),
+        result.rows(),
+        result.profiles().stream().map(ProfileAnswer::answer).toList());
+  }
+
+  /** Checks the report files in {@code directory}, whose JSON file holds {@code result}. */
+  static Verification verifyCampaignReports(Path directory, CampaignResult result) throws IOException {
+    CampaignReport report = CampaignReport.of(result, directory);
+    List<Verification> files = new ArrayList<>();
+    for (ReportFormat format : ReportFormat.values()) {
+      files.add(
+          verifyFile(
+              directory.resolve(format.getFileName()),
+              "",
+              result.reportBuildVersion(),
+              () -> format.renderReport(report)));
+    }
+    return Verification.combine(files);
+  }
+
+  /** Counts the report files of a campaign of formats 1 to 7, which an earlier build wrote. */
+  static Verification countLegacyReports(Path directory) {
+    return Verification.combine(
+        Arrays.stream(ReportFormat.values())
+            .filter(format -> Files.exists(directory.resolve(format.getFileName())))
+            .map(format -> Verification.UNCHECKED_REPORT)
+            .toList());
+  }
+
+  private static Verification verifyFile(
+      Path file, String prefix, String writerBuild, Renderer renderer) throws IOException {
+    if (!Files.exists(file)) {
+      return Verification.EMPTY;
+    }
+    if (!writerBuild.equals(BuildInfo.getVersion())) {
+      return Verification.UNCHECKED_REPORT;
+    }
+    return Files.isRegularFile(file)
+            && normalizeReport(Files.readAllBytes(file))
+                .equals(normalizeReport(renderer.renderReport().getBytes(UTF_8)))
+        ? Verification.EMPTY
+        : Verification.ofProblem(
+            prefix + file.getFileName() + " differs from the report that the recordings give");
+  }
+
+  /** Maps each byte to one character, so that malformed UTF-8 is a difference like any other. */
+  private static String normalizeReport(byte[] content) {
+    return RerunCommand.normalizeLauncher(new String(content, ISO_8859_1));
+  }
+}
