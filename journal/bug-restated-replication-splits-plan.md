@@ -1,4 +1,4 @@
-# A loss under a restated replication missed the same servers under another round count (narrowed, still open)
+# A loss under a restated replication missed the same servers under another round count
 
 **Found by** a review of the code (a model).
 
@@ -21,3 +21,5 @@ so omitting it for every type would block an ordinary repair from async to semi-
 **Tests.** Four rows of `CampaignPoolTest.lossUnderARestatedValueCountsAgainstAnotherObservedReplication` failed without the fix. One row of
 `lossCountsAgainstTheSameServersUnderAnotherObservedReplication` expected the false "yes", and is now the expected failure
 `lossUnderARestatedModeCountsAgainstAnotherObservedMode`.
+
+**Closed** by [one fingerprint](pooling-fingerprint.md). That case is now a row of the first test.

@@ -56,6 +56,7 @@ public record AnswerCard(
             + Phrases.formatDecimal(view.getProfile().correlation())
             + ".",
         view.findHighestBound(CampaignRow::trialLossProbabilityBound)
+            .filter(bound -> bound < 1)
             .map(
                 bound ->
                     "At any correlation, a whole trial's risk of losing a write is at most "

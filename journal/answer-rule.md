@@ -1,0 +1,72 @@
+# A yes that holds at its stated confidence
+
+## Problem
+
+Version 0.3.0 computed a Clopper-Pearson bound over all rounds of a fault, again at every report. That is right for one look at
+independent rounds. Three things broke it, and a model's review of the statistics found them:
+
+- An uncovered round counts as a loss but does not end the search, so each later look was another 5% chance.
+- The rounds of a trial share processes, data and a machine. The guides recommended 12 trials of 26 rounds.
+- A fault that does nothing passes every round. The report only printed a caveat.
+
+`FalseYesRateTest` measures the first two. It simulates pools whose true risk equals the target, evaluates them with the
+production rules after every trial, and stops at the first yes. Each row has 1,000 pools, in nights of five trials.
+
+| Risk | Correlation (stated) | Rounds per trial | Trials at most | A loss appears as | False yes, 0.3.0's bound | Now |
+|--:|---|---|--:|---|--:|--:|
+| 1% | 0 (0) | 120 | 30 | uncovered | 17.4% | 3.1% |
+| 1% | 0.2 (0.2) | 120 | 60 | uncovered | 91.3% | 3.9% |
+| 1% | 0.2 (0.2) | 26 | 40 | a loss | 34.7% | 3.8% |
+| 10% | 0 (0) | 1, 2, 5 or 26 | 40 | uncovered | 15.5% | 2.5% |
+| 10% | 0 (0) | 10 | 40 | uncovered, and the attempt stops | 7.4% | 1.7% |
+| 10% | 0.05 (0.05) | 1, 3, 10 or 120 | 30 | uncovered | 58.7% | 1.6% |
+| 10% | 0.05 (0.2) | 26 | 30 | uncovered | 44.2% | 0.3% |
+| 10% | 0.2 (0.2) | 1, 3, 10 or 120 | 40 | uncovered | 80.6% | 3.8% |
+| 10% | 0.2 (0.2) | 1, 3, 10 or 120 | 40 | uncovered, and the attempt stops | 88.0% | 4.0% |
+
+The test skips the looks at which even one test of independent rounds fails. A run of 2,000 pools per row without that
+shortcut gave 0.2% to 3.7%, and took nine minutes.
+
+## The rule
+
+Let each trial draw its loss rate from a beta distribution with mean p and intraclass correlation ρ. After j clean rounds
+of a trial, the next loses writes with probability h(j) = p(1 − ρ) / (1 − ρ + jρ). An earlier loss in that trial only raises it.
+
+Give each round an interval of length −ln(1 − h) on one time axis, and let it lose writes if a Poisson process of rate 1 has a
+point there. That reproduces the model, whatever the trials' lengths and order, even if both depend on earlier results. The summed
+length of the clean rounds is the **exposure** T. With k events, the (k + 1)th point lies beyond T, and that point has a gamma
+distribution. A yes needs T ≥ t(k), which that point exceeds with probability α(k). The levels are 4% for k = 0 and 1% / (k(k + 1))
+otherwise, so that a false yes at any look, with any k, has at most 5%. The reported bound is the p at which T = t(k).
+
+Everything that the summaries do not know errs on the safe side. The position of an event in its trial is unknown, so all clean
+rounds get the lengths that they would have before it. An uncovered round that lost nothing raises k. A lower true correlation
+lengthens every interval. For k = 0, the rule is exactly "the beta-binomial probability of no loss is at most 4%".
+
+## Options
+
+| Option | Numbers | Why not |
+|---|---|---|
+| A yes only without any event | 299 independent rounds | One harness failure would rule out a yes for good |
+| A sequential probability ratio test, or a mixture e-value | 332 or 449 rounds without an event, against 321 | The first needs an alternative risk from the user. Both cost more in the usual, clean case |
+| The trial as the unit | 321 trials per fault, at any length | It holds at any correlation, but the night of 25 trials would bound the risk at 12.1%. It remains as the risk per trial, and as `correlation: 1` |
+| Clopper-Pearson on an effective sample size, n / (1 + (m − 1)ρ) | The night's 3,000 rounds count as 121, which gives 2.6% | It matches only the variance, and is far too strict for a sample without loss, where the model gives 0.903% |
+| The exact distribution of the sum of beta-binomial counts | 740 rounds with one event at ρ = 0, where the chosen rule needs 741 | It needs trial lengths that do not depend on the results, and a stopped attempt's length does |
+| Counting trials with an event, and dropping their clean rounds | | One uncovered round would discard a whole long trial, also at ρ = 0 |
+
+The price of an event is high: with one uncovered round, a fault of the night needs 53 trials instead of 23. Spending less on k = 0 would
+lower that a little, and raise the cost of every clean campaign.
+
+The guides now plan 65 trials of 10 rounds. Shorter trials need fewer rounds (130 of 3), but below ten, a single inconclusive round
+reruns its trial, and set-up takes a larger share.
+
+## The proof of each fault
+
+A yes needs a loss under the same fault on the same type of database. Requiring the same failover tool or version too was
+rejected, because the control is allowed to differ in exactly such things. `accept_unproven` is read from a profile's latest
+campaign, so that adding or removing an entry takes effect without discarding nights. `correlation` is the highest of the pool, so
+that a later file cannot weaken what an earlier one assumed.
+
+## Exit codes
+
+An async profile, a commit override and a matching loss make the campaign inconclusive, because they speak against the system. A
+missing proof, a missing input or too few rounds do not: they would turn every first, short campaign into a failure.

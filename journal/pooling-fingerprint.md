@@ -1,0 +1,24 @@
+# One fingerprint decides which losses block which profiles
+
+## Problem
+
+In version 0.3.0, a loss blocked another variant only if both had the same name, build and "plan". A plan was a digest of the stated
+settings, minus a growing list of those that planning had observed. Four fixes each removed one more key, and one case
+[remained](bug-restated-replication-splits-plan.md): a night that restated `replication.mode` lost writes, and a night on the same servers got a
+yes. Renaming a profile, changing its rate or upgrading lossmeter also escaped a loss.
+
+## Decision
+
+The question is now reversed. Everything may match, unless a value that both fingerprints know differs. What the user states about
+their own files or cluster is never such a value. The clients' commit contract separates Redis clients that wait from those that do
+not, which was the reason for keeping the mode in the plan. Clean rounds still add up only under identical settings.
+
+| Option | Result |
+|---|---|
+| Only what servers and clients report | The built-in database reports no settings, and no server reports lossmeter's own failover manager. The async control would block every profile. Settings that lossmeter applies itself are therefore included |
+| Every control's loss blocks | A control that shows what a system is not meant to survive would make its campaign inconclusive. The answer names its faults, so a control blocks only profiles that run the same one |
+| Uncovered rounds shared between names too | They would raise a profile's bound without bringing the other's clean rounds. They are shared only between the variants of one name |
+| Comparing the digest of the user's files across builds | It includes what that build overrode, so an upgrade could hide a loss. Across builds only the reported values count, and a repair that they do not show needs the old night omitted |
+| No match without a commit contract | Losses of formats 1 to 7 would never count. They are compared by their observed replication, unless their nodes differ, because it then depends on the primary |
+
+`FingerprintTest` has a case for each. The digests of plans are gone, with the special case for the settle time of the fault `none`.

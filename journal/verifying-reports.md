@@ -1,0 +1,17 @@
+# verify renders stored reports again
+
+## Problem
+
+`verify` passed a campaign whose `report.html` had been replaced with "Yes: zero loss". People read the reports, not the recordings.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A checksum of each report in `campaign.json` | It shows that a file is unchanged, not that it follows from the recordings |
+| Masking the parts of the HTML that come from `metrics.json` and the kept data | Any text could hide in a masked part |
+| Failing for the reports of another build | Every later change of wording would fail every stored campaign |
+
+`verify` renders each report and compares the bytes. Only the launcher's name in rerun commands is normalized, because a checkout and
+a distribution of one build differ in it. For another build, the conclusions in `campaign.json` are compared, and the report files
+are counted as not checked.
