@@ -1,6 +1,5 @@
 package org.lossmeter.cli;
 
-import org.lossmeter.report.PooledReportCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.PooledReportCheck;
 import org.lossmeter.report.Verification;
 import org.lossmeter.result.Verdict;
 import picocli.CommandLine.Command;
@@ -28,7 +28,9 @@ import picocli.CommandLine.Parameters;
       "Exits with 0 if everything matches, whatever the verdict, and otherwise with 4."
     })
 final class VerifyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "The --output directory of a campaign, a trial or a report.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "The --output directory of a campaign, a trial or a report.")
   Path directory;
 
   @Override
@@ -81,6 +83,7 @@ final class VerifyCommand implements Callable<Integer> {
                 BackupCheck.listProblems(List.of(directory), snapshot.result().trials()))
             .flatMap(List::stream)
             .toList(),
-        listed.corrections(), listed.uncheckedReportCount());
+        listed.corrections(),
+        listed.uncheckedReportCount());
   }
 }

@@ -1,6 +1,5 @@
 package org.lossmeter.report;
 
-import org.lossmeter.common.BuildInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.lossmeter.common.BuildInfo;
 import org.lossmeter.report.campaign.CampaignChanges;
 import org.lossmeter.report.campaign.FindingTexts;
 import org.lossmeter.report.campaign.Headline;

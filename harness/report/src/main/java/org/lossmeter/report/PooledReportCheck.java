@@ -29,26 +29,28 @@ public final class PooledReportCheck {
         pool.trials().stream()
             .flatMap(trial -> trial.attempts().stream().map(attempt -> Map.entry(trial, attempt)))
             // A pending trial's unfinished attempt had no recording when the report was written.
-            .filter(entry -> !entry.getKey().pending() || entry.getValue().recordingDigest() != null)
+            .filter(
+                entry -> !entry.getKey().pending() || entry.getValue().recordingDigest() != null)
             .toList();
     Verification attempts =
         Verification.combine(
             ParallelAnalysis.mapInputs(
-                entries,
-                entry -> verifyAttempt(directory, entry.getKey(), entry.getValue())));
+                entries, entry -> verifyAttempt(directory, entry.getKey(), entry.getValue())));
     if (!attempts.problems().isEmpty()) {
       return attempts;
     }
     return Verification.combine(
         List.of(
             attempts,
-            StoredReports.isConsistent(pool) ? StoredReports.verifyCampaignReports(directory, pool)
+            StoredReports.isConsistent(pool)
+                ? StoredReports.verifyCampaignReports(directory, pool)
                 : Verification.ofProblem(
                     "report.json: the verdict, rows or totals differ from those that its attempts give")));
   }
 
   /** The entry of an imported attempt also holds what its campaign stored, so it may differ. */
-  private static Verification verifyAttempt(Path directory, TrialSummary trial, AttemptSummary attempt) throws IOException {
+  private static Verification verifyAttempt(
+      Path directory, TrialSummary trial, AttemptSummary attempt) throws IOException {
     return Verification.verifyAttempt(
         directory, trial, attempt, attempt.evidence().legacyFormat(), /* withReport= */ true);
   }

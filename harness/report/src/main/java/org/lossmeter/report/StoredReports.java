@@ -3,18 +3,17 @@ package org.lossmeter.report;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.TrialResult;
-import org.lossmeter.result.TrialSummary;
 
 /**
  * Compares report files with those that verified results give. An absent file claims nothing, and
@@ -57,7 +56,8 @@ final class StoredReports {
   }
 
   /** Checks the report files in {@code directory}, whose JSON file holds {@code result}. */
-  static Verification verifyCampaignReports(Path directory, CampaignResult result) throws IOException {
+  static Verification verifyCampaignReports(Path directory, CampaignResult result)
+      throws IOException {
     CampaignReport report = CampaignReport.of(result, directory);
     List<Verification> files = new ArrayList<>();
     for (ReportFormat format : ReportFormat.values()) {

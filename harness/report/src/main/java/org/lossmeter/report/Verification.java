@@ -1,6 +1,5 @@
 package org.lossmeter.report;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,7 +26,8 @@ import org.lossmeter.result.TrialSummary;
  * @param corrections one line per intact result of an earlier format that now reads differently
  * @param uncheckedReportCount report files of other builds, which this one cannot reproduce
  */
-public record Verification(int recordingCount, List<String> problems, List<String> corrections, int uncheckedReportCount) {
+public record Verification(
+    int recordingCount, List<String> problems, List<String> corrections, int uncheckedReportCount) {
   static final Verification EMPTY = new Verification(0, List.of(), List.of(), 0);
   static final Verification UNCHECKED_REPORT = new Verification(0, List.of(), List.of(), 1);
 
@@ -50,7 +51,9 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         parts.stream().mapToInt(Verification::uncheckedReportCount).sum());
   }
 
-  /** Checks a trial's recording, and that it reproduces {@code result.json} and {@code report.html}. */
+  /**
+   * Checks a trial's recording, and that it reproduces {@code result.json} and {@code report.html}.
+   */
   public static Verification verifyTrial(Path trialDirectory) throws IOException {
     Path recordingDirectory = TrialFiles.locateRecording(trialDirectory);
     Path resultFile =
@@ -58,20 +61,22 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
     TrialResult result = TrialAnalyzer.analyze(recordingDirectory);
     ResultCheck check = ResultCheck.compareResult(resultFile, result);
     Verification verification =
-        new Verification(1, check.problem().stream().toList(), check.correction().stream().toList(), 0);
+        new Verification(
+            1, check.problem().stream().toList(), check.correction().stream().toList(), 0);
     return verification.addTrialReport(Objects.requireNonNull(resultFile.getParent()), result, "");
   }
 
   /** Adds the check of the trial's report, unless its result has already failed. */
-  private Verification addTrialReport(Path trialDirectory, TrialResult result, String prefix) throws IOException {
+  private Verification addTrialReport(Path trialDirectory, TrialResult result, String prefix)
+      throws IOException {
     return problems.isEmpty()
         ? combine(List.of(this, StoredReports.verifyTrialReport(trialDirectory, result, prefix)))
         : this;
   }
 
   /**
-   * Checks every attempt of {@code campaign}, its totals, verdict and report files, and that it omits no
-   * recording.
+   * Checks every attempt of {@code campaign}, its totals, verdict and report files, and that it
+   * omits no recording.
    */
   public static Verification verifyCampaign(Path campaignDirectory, CampaignResult campaign)
       throws IOException {
@@ -85,7 +90,8 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
 
   /**
    * Like {@link #verifyCampaign}, but only hashes an attempt whose files match its {@link
-   * SummaryCache}, ignores the report files, and permits the recordings that only {@code counted} lists.
+   * SummaryCache}, ignores the report files, and permits the recordings that only {@code counted}
+   * lists.
    */
   public static Verification verifyWithCache(
       Path campaignDirectory, CampaignResult campaign, CampaignResult counted) throws IOException {
@@ -145,7 +151,11 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
               listDirectories(campaignDirectory, counted)));
     }
     Verification results =
-        new Verification(listDirectories(campaignDirectory, campaign).size(), problems, corrections, attempts.uncheckedReportCount());
+        new Verification(
+            listDirectories(campaignDirectory, campaign).size(),
+            problems,
+            corrections,
+            attempts.uncheckedReportCount());
     if (useCache || !problems.isEmpty()) {
       return results;
     }
@@ -188,7 +198,12 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
         entry ->
             useCache && matchesCache(campaignDirectory, entry.getKey(), entry.getValue())
                 ? new Verification(1, List.of(), List.of(), 0)
-                : verifyAttempt(campaignDirectory, entry.getKey(), entry.getValue(), imported, /* withReport= */ !useCache));
+                : verifyAttempt(
+                    campaignDirectory,
+                    entry.getKey(),
+                    entry.getValue(),
+                    imported,
+                    /* withReport= */ !useCache));
   }
 
   private static boolean matchesCache(
@@ -210,7 +225,11 @@ public record Verification(int recordingCount, List<String> problems, List<Strin
 
   /** If the campaign is {@code imported}, {@link LegacyCampaign} checks its stored entries. */
   static Verification verifyAttempt(
-      Path campaignDirectory, TrialSummary trial, AttemptSummary attempt, boolean imported, boolean withReport)
+      Path campaignDirectory,
+      TrialSummary trial,
+      AttemptSummary attempt,
+      boolean imported,
+      boolean withReport)
       throws IOException {
     Path directory = campaignDirectory.resolve(attempt.directory());
     Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);

@@ -35,7 +35,8 @@ class ExamplePlanTest {
     "night,23 clean trials of 120 rounds for each fault,0.0090288",
     "short-trials,60 clean trials of 10 rounds for each fault,0.00916609"
   })
-  void cleanExampleGivesYesAtTheDefaultTarget(String name, String expectedNeed, double expectedBound) {
+  void cleanExampleGivesYesAtTheDefaultTarget(
+      String name, String expectedNeed, double expectedBound) {
     CampaignResult planned =
         planCampaign(CampaignLoader.load(Path.of("../../examples", name + ".yaml"), CORE_COUNT));
     assertThat(PlanForecast.formatLines(planned))
@@ -45,7 +46,8 @@ class ExamplePlanTest {
         .endsWith("so it can reach that.");
 
     CampaignResult result =
-        planned.withTrials(planned.trials().stream().map(trial -> runTrial(planned, trial)).toList());
+        planned.withTrials(
+            planned.trials().stream().map(trial -> runTrial(planned, trial)).toList());
 
     assertThat(result.verdict()).isEqualTo(Verdict.ZERO_LOSS);
     assertThat(result.profiles().get(0).answer()).isEqualTo(Answer.YES);
@@ -67,7 +69,8 @@ class ExamplePlanTest {
         """;
 
     assertThat(
-            PlanForecast.formatLines(planCampaign(CampaignLoader.loadText("file", file, CORE_COUNT))))
+            PlanForecast.formatLines(
+                planCampaign(CampaignLoader.loadText("file", file, CORE_COUNT))))
         .containsExactly(
             "Profile safe: a yes at 1% needs 38 clean trials of 26 rounds for each fault, at a correlation of 0.2. This campaign plans 12, so it takes 4 such campaigns. A yes also needs a loss of another profile under pause, and no control runs that; add one (expect: loss), or list the fault in accept_unproven.",
             "Profile async: it can never get a yes. Its primary waits for no replica, which rules out a yes.");

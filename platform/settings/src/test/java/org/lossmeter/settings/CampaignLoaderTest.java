@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 
-import org.lossmeter.common.UsageException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.UsageException;
 
 class CampaignLoaderTest {
   static final String CAMPAIGN =

@@ -2,11 +2,11 @@ package org.lossmeter.rules.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.BinomialDistribution;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.result.Answer;
@@ -15,7 +15,8 @@ import org.lossmeter.result.Verdict;
 
 /**
  * Simulates pools whose true risk per round equals the target. Their user evaluates the pool after
- * every trial and stops at the first yes, which is false. The campaigns state at least the true correlation.
+ * every trial and stops at the first yes, which is false. The campaigns state at least the true
+ * correlation.
  */
 @Tag("extended")
 class FalseYesRateTest {

@@ -2,7 +2,6 @@ package org.lossmeter.report.html;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.lossmeter.report.view.RerunCommand;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
@@ -20,6 +19,7 @@ import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.view.CampaignView;
 import org.lossmeter.report.view.FaultResult;
+import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.TrialResult;
 
 /**

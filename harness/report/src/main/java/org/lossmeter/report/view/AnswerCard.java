@@ -1,6 +1,8 @@
 package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
+import static org.lossmeter.report.view.Paragraph.Kind.NOTE;
+import static org.lossmeter.report.view.Paragraph.Kind.TEXT;
 
 import java.util.List;
 import java.util.stream.Collectors;
@@ -19,6 +21,10 @@ public record AnswerCard(
     String unresolvedRounds,
     String campaigns,
     String changes) {
+  private static final String NO_ROUND = "None.";
+  private static final String NO_CHANGE = "No change in build, settings or losses.";
+  private static final String NO_EARLIER_CAMPAIGN =
+      "This report holds no earlier campaign to compare with.";
 
   /** {@code changes} are those of all profiles. */
   public static AnswerCard of(ProfileView view, List<CampaignChange> changes) {
@@ -31,14 +37,17 @@ public record AnswerCard(
         describeChanges(view, changes));
   }
 
+  /** Only unresolved rounds and changes are as prominent as the answer itself. */
   List<Paragraph> listParagraphs() {
+    boolean unchanged = changes.equals(NO_CHANGE) || changes.equals(NO_EARLIER_CAMPAIGN);
     return List.of(
-        Paragraph.of("Target", target),
-        Paragraph.of("Assumptions", assumptions),
-        Paragraph.of("Clients", commitContract),
-        Paragraph.of("Unresolved rounds", unresolvedRounds),
-        Paragraph.of("Campaigns", campaigns),
-        Paragraph.of("Since the previous campaign", changes));
+        new Paragraph(NOTE, "Target", target),
+        new Paragraph(NOTE, "Assumptions", assumptions),
+        new Paragraph(NOTE, "Clients", commitContract),
+        new Paragraph(
+            unresolvedRounds.equals(NO_ROUND) ? NOTE : TEXT, "Unresolved rounds", unresolvedRounds),
+        new Paragraph(NOTE, "Campaigns", campaigns),
+        new Paragraph(unchanged ? NOTE : TEXT, "Since the previous campaign", changes));
   }
 
   private static String describeTarget(ProfileView view) {
@@ -86,7 +95,7 @@ public record AnswerCard(
     CampaignTotals totals = view.getProfile().totals();
     return Phrases.joinSentences(
         totals.unresolvedRounds() == 0
-            ? "None."
+            ? NO_ROUND
             : "%s under %s may have hidden a loss."
                 .formatted(
                     formatCount(totals.unresolvedRounds(), "round"),
@@ -118,13 +127,13 @@ public record AnswerCard(
 
   private static String describeChanges(ProfileView view, List<CampaignChange> changes) {
     if (view.listCampaignIds().size() < 2) {
-      return "This report holds no earlier campaign to compare with.";
+      return NO_EARLIER_CAMPAIGN;
     }
     String text =
         changes.stream()
             .filter(change -> change.profile().equals(view.getProfile().name()))
             .map(CampaignChange::description)
             .collect(Collectors.joining(" "));
-    return text.isEmpty() ? "No change in build, settings or losses." : text;
+    return text.isEmpty() ? NO_CHANGE : text;
   }
 }

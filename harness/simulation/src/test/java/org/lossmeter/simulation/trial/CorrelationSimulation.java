@@ -24,10 +24,14 @@ public final class CorrelationSimulation {
       for (String preset : ScenarioGenerator.PRESETS) {
         Map<String, Object> trial =
             Map.of(
-                "bug", arguments[0],
-                "overrides", settings,
-                "fault", preset,
-                "lost", listLosses(preset, seed, roundCount, settings));
+                "bug",
+                arguments[0],
+                "overrides",
+                settings,
+                "fault",
+                preset,
+                "lost",
+                listLosses(preset, seed, roundCount, settings));
         System.out.println(new String(Json.toBytes(trial), UTF_8));
       }
     }
