@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.AttachedCluster;
+import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -91,7 +92,13 @@ public final class Adapters {
   public static ConfigurationInspection inspectConfiguration(
       TrialSettings settings, LocalConfiguration configuration) throws IOException {
     checkMachine(settings, configuration);
-    return find(settings.database().type()).inspectConfiguration(settings, configuration);
+    DatabaseAdapter adapter = find(settings.database().type());
+    ClusterCapture capture = configuration.findCapture(settings).orElse(null);
+    if (capture == null) {
+      return adapter.inspectConfiguration(settings, configuration);
+    }
+    Captures.checkServers(capture, configuration);
+    return Captures.applyCapture(capture, adapter.inspectConfiguration(settings, configuration));
   }
 
   private static void requireCapability(

@@ -1,10 +1,13 @@
 package org.lossmeter.adapter;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.CommitOverride;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.ReplicationSettings;
@@ -20,13 +23,28 @@ import org.lossmeter.settings.ServerSizes;
  * @param detectionTimeout what the failover tool's files, or its vendor's default, make the default
  *     of {@code failover.detection_timeout}; null without such files
  * @param sizes null if the configuration enlarges neither
+ * @param missingInputs what the user's files leave open
+ * @param commitOverrides those of a capture; an attached server reports its own
  */
+@RecordBuilder
 public record ConfigurationInspection(
     ReplicationSettings replication,
     @Nullable String origin,
     Map<String, ConfigurationObservation> nodes,
     @Nullable Duration detectionTimeout,
-    @Nullable ServerSizes sizes) {
+    @Nullable ServerSizes sizes,
+    List<MissingInput> missingInputs,
+    List<CommitOverride> commitOverrides)
+    implements ConfigurationInspectionBuilder.With {
+  public ConfigurationInspection(
+      ReplicationSettings replication,
+      @Nullable String origin,
+      Map<String, ConfigurationObservation> nodes,
+      @Nullable Duration detectionTimeout,
+      @Nullable ServerSizes sizes) {
+    this(replication, origin, nodes, detectionTimeout, sizes, List.of(), List.of());
+  }
+
   public ConfigurationInspection(
       ReplicationSettings replication,
       @Nullable String origin,

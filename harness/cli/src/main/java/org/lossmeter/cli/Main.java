@@ -34,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
     },
     subcommands = {
       DemoCommand.class,
+      CaptureCommand.class,
       TrialCommand.class,
       CampaignCommand.class,
       StatusCommand.class,

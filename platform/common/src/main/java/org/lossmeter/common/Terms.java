@@ -11,7 +11,7 @@ public final class Terms {
 
   /**
    * Exceeds the targets of all {@code promote} steps between two elections, and keeps a term within
-   * MariaDB's 32-bit replication domain for 400,000 elections.
+   * 32 bits for 400,000 elections.
    */
   private static final long STEPS_PER_ELECTION = 10_000;
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.yaml.Section;
@@ -121,20 +122,58 @@ public record LocalConfiguration(
           "configurations.%s.nodes has %s, but the trial's nodes are %s"
               .formatted(name, files.nodes().keySet(), nodes));
     }
-    return files.selectNode(node);
+    return findCapture(settings)
+        .map(capture -> CapturedFiles.addCapture(files.selectNode(node), capture, settings, node))
+        .orElseGet(() -> files.selectNode(node));
+  }
+
+  /** Returns the capture of {@code database.configuration}, and throws if it is unreadable. */
+  public Optional<ClusterCapture> findCapture(TrialSettings settings) {
+    return Optional.ofNullable(settings.database().configuration())
+        .map(configurations::get)
+        .map(ConfigurationFiles::capture)
+        .map(file -> ClusterCapture.readFile(Path.of(file)));
   }
 
   private static ConfigurationFiles readFiles(Path file, Value value, boolean shared) {
     return value.asRecord(
         fields ->
             new ConfigurationFiles(
-                fields.getList("server", MAX_LIST_SIZE, path -> resolvePath(file, path)),
+                Stream.concat(
+                        fields
+                            .getList("server", MAX_LIST_SIZE, path -> resolvePath(file, path))
+                            .stream(),
+                        readPersistedFiles(file, fields).stream())
+                    .toList(),
                 fields.getList("failover_tool", MAX_LIST_SIZE, path -> resolvePath(file, path)),
                 fields.findValue("group_suffix").map(Value::asText).orElse(null),
                 fields.findValue("schema").map(Value::asText).orElse(null),
+                shared ? findPath(file, fields, "capture") : null,
+                fields.findValue("persisted_settings").isPresent(),
+                shared
+                    ? fields
+                        .findValue("standby_names")
+                        .map(names -> names.asList(MAX_LIST_SIZE, Value::asText))
+                        .orElse(null)
+                    : null,
                 shared
                     ? readMap(fields, "nodes", node -> readFiles(file, node, false))
                     : Map.of()));
+  }
+
+  /** The servers recognize these files by their names, and read them after all others. */
+  private static List<String> readPersistedFiles(Path file, Section fields) {
+    return fields.getList("persisted_settings", MAX_LIST_SIZE, entry -> entry).stream()
+        .filter(entry -> !entry.asText().equals("none"))
+        .map(
+            entry -> {
+              if (!entry.asText().matches("(.*/)?(postgresql\\.auto\\.conf|mysqld-auto\\.cnf)")) {
+                throw entry.createError(
+                    "must be none, or a copy that is named postgresql.auto.conf or mysqld-auto.cnf");
+              }
+              return resolvePath(file, entry);
+            })
+        .toList();
   }
 
   private static List<String> readHook(Path file, Value hook) {

@@ -53,6 +53,10 @@ final class MysqlConnector implements SqlConnector {
       SET NAMES utf8mb4\
       """;
 
+  /** A capture's account may have no database. */
+  private static final String CAPTURE_SESSION_SQL =
+      "SET NAMES utf8mb4, sql_select_limit = 18446744073709551615";
+
   /** For all processes together; under half of the default {@code max_connect_errors}. */
   private static final int MAX_UNANSWERED_HANDSHAKES = 36;
 
@@ -98,6 +102,11 @@ final class MysqlConnector implements SqlConnector {
   static MysqlConnector forAdmin(AdapterContext context) {
     return new MysqlConnector(
         context, context::resolveEndpoint, NodeSchema.ADMIN_USER, ADMIN_SESSION_SQL);
+  }
+
+  static MysqlConnector forCapture(AdapterContext context) {
+    return new MysqlConnector(
+        context, context::resolveEndpoint, NodeSchema.ADMIN_USER, CAPTURE_SESSION_SQL);
   }
 
   /** Like {@link #forAdmin}, but no link fault affects the connections. */
@@ -179,6 +188,10 @@ final class MysqlConnector implements SqlConnector {
       options.setProperty("sslMode", "trust");
     }
     return DriverManager.getConnection(
-        "jdbc:mariadb://" + address + "/" + NodeSchema.DATABASE, options);
+        "jdbc:mariadb://"
+            + address
+            + "/"
+            + (sessionSql.equals(CAPTURE_SESSION_SQL) ? "" : NodeSchema.DATABASE),
+        options);
   }
 }

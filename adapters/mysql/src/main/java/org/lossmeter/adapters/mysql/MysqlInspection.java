@@ -18,6 +18,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.ConfigurationFiles;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
@@ -72,11 +73,24 @@ final class MysqlInspection {
       UnsafeOptions.refuseNodeWithoutBinaryLog(observations);
     }
     return new ConfigurationInspection(
-        rules.deriveReplication(settings.replication()),
-        origin.isEmpty() ? null : origin,
-        observations,
-        /* detectionTimeout= */ null,
-        findLargestSizes(optionsByFiles.values()));
+            rules.deriveReplication(settings.replication()),
+            origin.isEmpty() ? null : origin,
+            observations,
+            /* detectionTimeout= */ null,
+            findLargestSizes(optionsByFiles.values()))
+        .withMissingInputs(listMissingInputs(settings, server, optionsByFiles.keySet()));
+  }
+
+  private static List<MissingInput> listMissingInputs(
+      TrialSettings settings, ServerProgram server, Collection<ConfigurationFiles> nodes) {
+    return settings.database().configuration() != null
+            && server.flavor() instanceof MysqlFlavor
+            && nodes.stream().anyMatch(files -> PersistedVariables.isUnlocated(server, files))
+        ? List.of(
+            new MissingInput(
+                "persisted_settings",
+                "The files do not locate the data directory, whose mysqld-auto.cnf would override them."))
+        : List.of();
   }
 
   private static @Nullable ServerSizes findLargestSizes(Collection<ServerOptions> nodes) {

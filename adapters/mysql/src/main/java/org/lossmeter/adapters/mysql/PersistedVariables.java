@@ -33,11 +33,9 @@ final class PersistedVariables {
       List<ServerOption> fileOptions,
       List<SettingChange> changes) {
     List<Path> candidates = listCandidates(server, files, fileOptions);
-    String switchName = "persisted_globals_load";
-    if ((!hasListedFile(files) && candidates.stream().allMatch(Files::notExists))
-        || !server
-            .resolveVariables(ServerOption.findLast(fileOptions, switchName).stream().toList())
-            .isEnabled(switchName)) {
+    if (files.capture() != null
+        || (!hasListedFile(files) && candidates.stream().allMatch(Files::notExists))
+        || !isLoaded(server, fileOptions)) {
       return List.of();
     }
     Path file = candidates.get(0);
@@ -60,6 +58,25 @@ final class PersistedVariables {
                       .formatted(file, candidates.get(1), option.getVariableName()));
             });
     return options;
+  }
+
+  /** Returns whether the user's server may read a file of which a trial knows nothing. */
+  static boolean isUnlocated(ServerProgram server, ConfigurationFiles files) {
+    if (files.capture() != null || files.persistedSettingsStated() || findCopy(files).isPresent()) {
+      return false;
+    }
+    List<ServerOption> fileOptions = OptionFiles.readOptions(server, files);
+    Path ownFile = server.resolveDataDirectory(fileOptions).resolve(FILE_NAME);
+    return Files.notExists(ownFile)
+        && !mayBeInDataDirectory(ownFile)
+        && isLoaded(server, fileOptions);
+  }
+
+  private static boolean isLoaded(ServerProgram server, List<ServerOption> fileOptions) {
+    String switchName = "persisted_globals_load";
+    return server
+        .resolveVariables(ServerOption.findLast(fileOptions, switchName).stream().toList())
+        .isEnabled(switchName);
   }
 
   private static List<ServerOption> parseFile(Path file) {

@@ -73,11 +73,13 @@ record ConfigurationInspector(
             .allMatch(other -> ServerConfiguration.DURABILITY_ORDER.compare(other, weakest) == 0);
     PatroniFile patroni = nodes.get(0).user.patroni();
     return new ConfigurationInspection(
-        weakest.observeReplication(settings),
-        (uniform ? "" : "on " + weakestNode.name + ", ") + formatOrigin(weakestNode, weakest),
-        nodes.stream()
-            .collect(Collectors.toMap(node -> node.name, NodeConfiguration::describeConfiguration)),
-        patroni == null ? null : Duration.ofSeconds(patroni.ttlSeconds()));
+            weakest.observeReplication(settings),
+            (uniform ? "" : "on " + weakestNode.name + ", ") + formatOrigin(weakestNode, weakest),
+            nodes.stream()
+                .collect(
+                    Collectors.toMap(node -> node.name, NodeConfiguration::describeConfiguration)),
+            patroni == null ? null : Duration.ofSeconds(patroni.ttlSeconds()))
+        .withMissingInputs(new MissingInputs(settings, machine, nodes).listInputs());
   }
 
   /** Returns what {@code node} will report as the primary of a healthy cluster. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.lossmeter.adapters.server.ServerFaults;
@@ -24,7 +25,7 @@ final class NodeConfiguration {
   private static final int RETAINED_WAL_MEGABYTES = 1024;
 
   /** The options of {@code primary_conninfo} that decide when a standby reconnects. */
-  private static final Pattern TIMING_OPTION =
+  static final Pattern TIMING_OPTION =
       Pattern.compile(
           "(connect_timeout|keepalives(_idle|_interval|_count)?|tcp_user_timeout)=\\d+");
 
@@ -126,6 +127,14 @@ final class NodeConfiguration {
         .forEach(parameter -> values.put(parameter.name(), parameter.value()));
     values.putAll(required);
     return values;
+  }
+
+  /** Returns the {@code synchronous_standby_names} of the user's files, if it takes effect. */
+  Optional<Parameter> findUserStandbyNames() {
+    return user.findParameter(STANDBY_NAMES)
+        .filter(
+            parameter ->
+                !isReplacedByPatroni(parameter) && !UserConfiguration.isOverride(parameter));
   }
 
   StandbyNames getStandbyNames() {
@@ -273,7 +282,9 @@ final class NodeConfiguration {
       userNames.replaceAll(
           (node, userName) -> Collections.frequency(allNames, userName) > 1 ? "" : userName);
     }
-    LogReceivers.refusePossibleReceivers(parameter, userNames, cluster.values());
+    if (!user.files().peersKnown()) {
+      LogReceivers.refusePossibleReceivers(parameter, userNames, cluster.values());
+    }
     StandbyNames names = getStandbyNames();
     StandbyNames translated = names.translateNames(name, userNames);
     if (!translated.equals(names)) {

@@ -129,6 +129,13 @@ record PatroniFile(
             .allMatch(other -> PLAIN_VALUE.matcher(content.at(other).asText()).matches());
   }
 
+  /** Returns whether a trial runs the key at {@code pointer}, whose value can be no secret. */
+  static boolean isPlainKey(String pointer, String value) {
+    return APPLIED_KEY.matcher(pointer).matches()
+        && !ISOLATED_KEY.matcher(pointer.replaceFirst("^/tags/", "/")).matches()
+        && PLAIN_VALUE.matcher(value).matches();
+  }
+
   /** Throws for a key that can be neither dropped nor passed to Patroni. */
   void refuseUnknownKeys() {
     flattenContent()

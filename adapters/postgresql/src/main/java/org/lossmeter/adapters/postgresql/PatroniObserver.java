@@ -52,7 +52,7 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
     settings.put("patroni_version", client.queryVersion(node));
     settings.put("etcd_version", getToolVersion(PatroniTool.ETCD, "--version"));
     settings.put("haproxy_version", getToolVersion(PatroniTool.HAPROXY, "-v"));
-    return new ServerObservation(node, server.version(), settings);
+    return server.withSettings(settings);
   }
 
   /** Caches the version, because a later upgrade does not change a running process. */

@@ -61,7 +61,7 @@ record PatroniSettings(JsonNode dynamic) {
    */
   static @Nullable PatroniSettings querySettings(SqlSession session)
       throws SQLException, IOException {
-    if (!session.queryText(DETECTION_QUERY).equals("t")) {
+    if (!isStartedByPatroni(session)) {
       return null;
     }
     if (!session
@@ -75,6 +75,10 @@ record PatroniSettings(JsonNode dynamic) {
             .readTree(
                 session.queryText(
                     "SELECT coalesce(pg_read_file('patroni.dynamic.json', 0, 1048576, true), '{}')")));
+  }
+
+  static boolean isStartedByPatroni(SqlSession session) throws SQLException {
+    return session.queryText(DETECTION_QUERY).equals("t");
   }
 
   /** Returns the entries of {@code database.settings} that are keys of {@code bootstrap.dcs}. */

@@ -33,6 +33,7 @@ record PostgresqlConnector(
   static final String USER = "lossmeter";
 
   private static final String ADMINISTRATION_NAME = "lossmeter";
+  private static final String CAPTURE_NAME = "lossmeter-capture";
   private static final String STRING_SYNTAX = "standard_conforming_strings";
 
   /**
@@ -56,6 +57,12 @@ record PostgresqlConnector(
   static PostgresqlConnector forAdministration(AdapterContext context) {
     return new PostgresqlConnector(
         context, ADMINISTRATION_NAME, PreferQueryMode.EXTENDED, ClientTls.of(context));
+  }
+
+  /** Uses the database {@code postgres}, and leaves every parameter as the server has it. */
+  static PostgresqlConnector forCapture(AdapterContext context) {
+    return new PostgresqlConnector(
+        context, CAPTURE_NAME, PreferQueryMode.EXTENDED, ClientTls.of(context));
   }
 
   /** Returns the {@code application_name} of the attempt's load connections. */
@@ -85,7 +92,7 @@ record PostgresqlConnector(
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setServerNames(new String[] {endpoint.host()});
     source.setPortNumbers(new int[] {endpoint.port()});
-    source.setDatabaseName(login.user());
+    source.setDatabaseName(applicationName.equals(CAPTURE_NAME) ? "postgres" : login.user());
     source.setApplicationName(applicationName);
     // Sends the application name in the startup message instead of a later statement.
     source.setAssumeMinServerVersion(PostgresqlAdapter.MINIMUM_VERSION.version());

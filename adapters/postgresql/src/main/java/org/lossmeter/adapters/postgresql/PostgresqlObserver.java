@@ -160,10 +160,11 @@ class PostgresqlObserver implements ClusterObserver, ProbeDataCleaner {
         STATUS_TIMEOUT,
         session ->
             new ServerObservation(
-                node,
-                session.queryText("SHOW server_version"),
-                ServerConfiguration.queryConfiguration(session)
-                    .listSettings(plan.settings().replication().mode())));
+                    node,
+                    session.queryText("SHOW server_version"),
+                    ServerConfiguration.queryConfiguration(session)
+                        .listSettings(plan.settings().replication().mode()))
+                .withCommitOverrides(CommitOverrides.queryOverrides(session)));
   }
 
   /** A commit that waits for a standby is invisible until its session ends. */

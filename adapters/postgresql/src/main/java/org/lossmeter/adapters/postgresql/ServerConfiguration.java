@@ -32,13 +32,16 @@ record ServerConfiguration(
       Comparator.comparingInt(ServerConfiguration::countAwaitedStandbys)
           .thenComparing(ServerConfiguration::awaitsFsync);
 
-  private static final String QUERY =
+  /** The parameters that affect durability or replication, as a list of SQL literals. */
+  static final String REPORTED_NAMES =
       """
-      SELECT name, setting FROM pg_settings WHERE name IN ('fsync', 'full_page_writes',
-        'max_slot_wal_keep_size', 'recovery_min_apply_delay', 'synchronous_commit',
-        'synchronous_standby_names', 'wal_keep_size', 'wal_level', 'wal_receiver_timeout',
-        'wal_sender_timeout', 'wal_sync_method', 'wal_writer_delay')
+      'fsync', 'full_page_writes', 'max_slot_wal_keep_size', 'recovery_min_apply_delay',
+      'synchronous_commit', 'synchronous_standby_names', 'wal_keep_size', 'wal_level',
+      'wal_receiver_timeout', 'wal_sender_timeout', 'wal_sync_method', 'wal_writer_delay'
       """;
+
+  private static final String QUERY =
+      "SELECT name, setting FROM pg_settings WHERE name IN (" + REPORTED_NAMES + ")";
 
   static ServerConfiguration queryConfiguration(SqlSession session)
       throws SQLException, IOException {

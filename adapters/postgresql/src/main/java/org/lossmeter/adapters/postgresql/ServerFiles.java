@@ -15,14 +15,24 @@ import org.lossmeter.settings.ConfigurationFiles;
  *
  * @param altered the files of ALTER SYSTEM, which a server reads after all others
  * @param unread the names of the files that may be in a directory that cannot be read
+ * @param peersKnown whether a capture shows what replicates from the server
  * @param dataDirectories the directories that may be the server's data directory, or a copy of it
  */
 record ServerFiles(
-    List<String> base, List<String> altered, List<String> unread, List<Path> dataDirectories) {
+    List<String> base,
+    List<String> altered,
+    List<String> unread,
+    List<Path> dataDirectories,
+    boolean peersKnown) {
   private static final String ALTERED_FILE = "postgresql.auto.conf";
 
   /** Adds the files that a server reads besides the {@code listed} ones. */
   static ServerFiles findFiles(ConfigurationFiles listed, @Nullable PatroniFile patroni) {
+    String capturedFile = listed.findCapturedFile().orElse(null);
+    if (capturedFile != null) {
+      // A capture has every value that the server's files set.
+      return new ServerFiles(List.of(), List.of(capturedFile), List.of(), List.of(), true);
+    }
     List<String> base = new ArrayList<>();
     List<String> altered = new ArrayList<>();
     List<String> unread = new ArrayList<>();
@@ -40,7 +50,7 @@ record ServerFiles(
     if (base.isEmpty() && patroni != null) {
       findBaseFile(patroni, listed.failoverTool(), unread).ifPresent(base::add);
     }
-    return new ServerFiles(base, altered, unread, dataDirectories);
+    return new ServerFiles(base, altered, unread, dataDirectories, false);
   }
 
   /**
@@ -70,7 +80,7 @@ record ServerFiles(
       skipped.forEach(
           file -> SkippedAlteredFile.refuseDurabilityChange(file, allAltered, directory));
     }
-    return new ServerFiles(base, allAltered, allUnread, allDirectories);
+    return new ServerFiles(base, allAltered, allUnread, allDirectories, peersKnown);
   }
 
   ServerFiles removeAlteredFile(String file) {
@@ -78,11 +88,19 @@ record ServerFiles(
         base,
         altered.stream().filter(other -> !other.equals(file)).toList(),
         unread,
-        dataDirectories);
+        dataDirectories,
+        peersKnown);
+  }
+
+  /** Returns whether the server's file of ALTER SYSTEM was read, or is known not to exist. */
+  boolean hasLocatedAlteredFile() {
+    return !altered.isEmpty()
+        || dataDirectories.stream()
+            .anyMatch(directory -> Files.exists(directory.resolve("PG_VERSION")));
   }
 
   ServerFiles removeBaseFiles() {
-    return new ServerFiles(List.of(), altered, unread, dataDirectories);
+    return new ServerFiles(List.of(), altered, unread, dataDirectories, peersKnown);
   }
 
   /**

@@ -75,15 +75,17 @@ record UserConfiguration(
         (node, files) -> {
           ConfigurationFiles listed = machine.findFiles(settings, node);
           PatroniFile patroni = patroniFiles.get(listed.failoverTool());
-          return files.addDataDirectory(
-              patroni == null
-                  ? ServerFiles.resolveDirectory(
-                      mergeSources(files, contents, null, settings).getValue("data_directory"),
-                      listed.server())
-                  : ServerFiles.resolveDirectory(
-                      patroni.content().at("/postgresql/data_dir").asText(""),
-                      listed.failoverTool()),
-              listed.server());
+          return listed.capture() != null
+              ? files
+              : files.addDataDirectory(
+                  patroni == null
+                      ? ServerFiles.resolveDirectory(
+                          mergeSources(files, contents, null, settings).getValue("data_directory"),
+                          listed.server())
+                      : ServerFiles.resolveDirectory(
+                          patroni.content().at("/postgresql/data_dir").asText(""),
+                          listed.failoverTool()),
+                  listed.server());
         });
     readFiles(server, serverFiles.values(), contents);
     if (!patroniFiles.isEmpty()) {
@@ -151,9 +153,13 @@ record UserConfiguration(
 
   /** Returns the options of {@code primary_conninfo}. */
   Map<String, String> listConnectionOptions() {
+    return parseConnectionOptions(getValue("primary_conninfo"));
+  }
+
+  static Map<String, String> parseConnectionOptions(String connectionInfo) {
     Map<String, String> options = new TreeMap<>();
     CONNECTION_OPTION
-        .matcher(getValue("primary_conninfo"))
+        .matcher(connectionInfo)
         .results()
         .forEach(
             option ->
@@ -186,8 +192,11 @@ record UserConfiguration(
     if (patroni != null) {
       return patroni.content().path("name").asText();
     }
-    String clusterName = getValue("cluster_name");
-    return listConnectionOptions()
+    return findStandbyName(getValue("primary_conninfo"), getValue("cluster_name"));
+  }
+
+  static String findStandbyName(String connectionInfo, String clusterName) {
+    return parseConnectionOptions(connectionInfo)
         .getOrDefault("application_name", clusterName.isEmpty() ? "walreceiver" : clusterName);
   }
 

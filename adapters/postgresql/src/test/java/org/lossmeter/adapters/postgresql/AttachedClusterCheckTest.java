@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.RowSink;
+import org.lossmeter.recording.observation.CommitOverride;
 
 @Tag("extended")
 @Tag("postgresql")
@@ -53,6 +55,24 @@ class AttachedClusterCheckTest {
     ServerPrograms.runProgram(List.of("sh", "-c", "kill -STOP " + sender));
 
     cluster.assertAttachRefused("database-3 did not receive the WAL of database-1", login);
+  }
+
+  @Test
+  void reportsARoleThatCommitsWithLessDurabilityThanTheLoad() throws Exception {
+    try (Connection connection = connectAsSuperuser()) {
+      new SqlSession(connection)
+          .executeStatement(
+              """
+              CREATE ROLE payments LOGIN; ALTER ROLE payments SET synchronous_commit = off;
+              CREATE ROLE reports LOGIN; ALTER ROLE reports SET synchronous_commit = remote_apply
+              """);
+    }
+
+    try (PostgresqlObserver observer =
+        new PostgresqlObserver(cluster.createAttachedContext(login))) {
+      assertThat(observer.describeServer(NODE_1).commitOverrides())
+          .containsExactly(new CommitOverride("role payments", "synchronous_commit", "off"));
+    }
   }
 
   @Test
@@ -81,23 +101,7 @@ class AttachedClusterCheckTest {
 
   @Test
   void refusesAPublicationThatWouldIncludeTheProbeTable() throws Exception {
-    // The server's user cannot enter the test's directory.
-    Path rules = Files.createTempFile("lossmeter-", "-pg_hba.conf");
-    try {
-      Files.writeString(
-          rules,
-          "host all postgres 127.0.0.1/32 trust\nhost all,replication all all scram-sha-256\n");
-      Files.setPosixFilePermissions(rules, PosixFilePermissions.fromString("rw-r--r--"));
-      cluster.killNode(NODE_1);
-      cluster.startNode(NODE_1, "--hba_file=" + rules);
-    } finally {
-      Files.delete(rules);
-    }
-    String url =
-        "jdbc:postgresql://"
-            + cluster.getContext().plan().getProcess(NODE_1).address()
-            + "/lossmeter";
-    try (Connection connection = DriverManager.getConnection(url, "postgres", "")) {
+    try (Connection connection = connectAsSuperuser()) {
       SqlSession superuser = new SqlSession(connection);
       for (String tables : List.of("ALL TABLES", "TABLES IN SCHEMA public")) {
         superuser.executeStatement("CREATE PUBLICATION reporting FOR " + tables);
@@ -138,6 +142,26 @@ class AttachedClusterCheckTest {
       assertThatThrownBy(() -> reader.readState(NODE_1, sinks))
           .hasMessageContaining("does not exist");
     }
+  }
+
+  private Connection connectAsSuperuser() throws IOException, SQLException {
+    // The server's user cannot enter the test's directory.
+    Path rules = Files.createTempFile("lossmeter-", "-pg_hba.conf");
+    try {
+      Files.writeString(
+          rules,
+          "host all postgres 127.0.0.1/32 trust\nhost all,replication all all scram-sha-256\n");
+      Files.setPosixFilePermissions(rules, PosixFilePermissions.fromString("rw-r--r--"));
+      cluster.killNode(NODE_1);
+      cluster.startNode(NODE_1, "--hba_file=" + rules);
+    } finally {
+      Files.delete(rules);
+    }
+    String url =
+        "jdbc:postgresql://"
+            + cluster.getContext().plan().getProcess(NODE_1).address()
+            + "/lossmeter";
+    return DriverManager.getConnection(url, "postgres", "");
   }
 
   private String queryText(String sql) throws IOException {

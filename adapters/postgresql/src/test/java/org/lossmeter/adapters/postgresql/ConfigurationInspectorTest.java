@@ -26,9 +26,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.server.ServerPrograms;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
@@ -418,11 +418,23 @@ class ConfigurationInspectorTest {
   /** Here "archive" is a pg_receivewal, but a standby of that name would have the same file. */
   @Test
   void logReceiverWithAnArbitraryNameIsNoStandby() throws IOException {
-    ReplicationSettings observed =
-        inspectFile("a.conf", "synchronous_standby_names = archive").replication();
+    Files.writeString(directory.resolve("a.conf"), "synchronous_standby_names = archive");
+    String files = "server: a.conf, persisted_settings: none";
 
-    KnownIssue.expectFailure(
-        "log-receiver-as-standby", () -> assertThat(observed.countAwaitedReplicas(4)).isZero());
+    assertThat(listMissingInputs(files)).containsExactly("standby_names");
+    assertThat(listMissingInputs(files + ", standby_names: [pg2]"))
+        .containsExactly("standby_names");
+    assertThat(listMissingInputs(files + ", standby_names: [archive]")).isEmpty();
+
+    Files.writeString(directory.resolve("a.conf"), "synchronous_standby_names = '*'");
+    assertThat(listMissingInputs(files)).containsExactly("standby_names");
+    assertThat(listMissingInputs(files + ", standby_names: [pg2, pg3]")).isEmpty();
+  }
+
+  private List<String> listMissingInputs(String files) throws IOException {
+    return inspectConfiguration(files, "builtin").missingInputs().stream()
+        .map(MissingInput::setting)
+        .toList();
   }
 
   @Test
@@ -698,7 +710,7 @@ class ConfigurationInspectorTest {
   }
 
   @Test
-  void findsADataDirectoryRelativeToAnotherWorkingDirectory() throws IOException {
+  void dataDirectoryRelativeToAnotherWorkingDirectoryIsAMissingInput() throws IOException {
     Files.writeString(
         Files.createDirectories(directory.resolve("home/data")).resolve("postgresql.auto.conf"),
         "synchronous_commit = off");
@@ -707,9 +719,15 @@ class ConfigurationInspectorTest {
         inspectFile(
             "a.yml", "bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: data}");
 
-    KnownIssue.expectFailure(
-        "unlocated-data-directory",
-        () -> assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.ASYNC));
+    assertThat(inspection.missingInputs())
+        .map(MissingInput::setting)
+        .containsExactly("persisted_settings");
+
+    ConfigurationInspection stated =
+        inspectConfiguration(
+            "failover_tool: a.yml, persisted_settings: home/data/postgresql.auto.conf", "patroni");
+    assertThat(stated.missingInputs()).isEmpty();
+    assertThat(stated.replication().mode()).isEqualTo(ReplicationMode.ASYNC);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -71,6 +72,10 @@ final class ServerInspection {
     }
     return server
         .withSettings(settings)
+        .withMissingInputs(inspection.missingInputs())
+        .withCommitOverrides(
+            Stream.concat(server.commitOverrides().stream(), inspection.commitOverrides().stream())
+                .toList())
         .withReplication(describeReplication(inspection))
         .withCommitContract(
             Adapters.find(plan.settings().database().type())

@@ -6,6 +6,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,8 +95,41 @@ final class DirectPostgresqlCluster implements AutoCloseable {
     awaitSynchronousStandby();
   }
 
+  /** Returns once a {@code pg_receivewal} with the name {@code name} receives the primary's WAL. */
+  void startLogReceiver(String name) throws IOException {
+    Files.setOwner(Files.createDirectory(directory.resolve(name)), Files.getOwner(directory));
+    startProcess(
+        "pg_receivewal --synchronous -D %1$s -d %2$s?application_name=%1$s"
+            .formatted(name, formatUrl(1)));
+    awaitRow(
+        "SELECT 1 FROM pg_stat_replication WHERE state = 'streaming' AND application_name = '"
+            + name
+            + "'");
+  }
+
+  void patchDynamicConfiguration(String json) throws IOException, InterruptedException {
+    HttpResponse<String> response =
+        HttpClient.newHttpClient()
+            .send(
+                HttpRequest.newBuilder(URI.create(formatApiUrl() + "/config"))
+                    .method("PATCH", HttpRequest.BodyPublishers.ofString(json))
+                    .build(),
+                HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() != 200) {
+      throw new IOException("Patroni refused " + json + ": " + response.body());
+    }
+  }
+
+  String formatApiUrl() {
+    return insertPorts("http://127.0.0.1:@API_1@");
+  }
+
+  String formatAddress(int number) {
+    return insertPorts("127.0.0.1:@SERVER_" + number + "@");
+  }
+
   String formatUrl(int number) {
-    return insertPorts("postgresql://postgres@127.0.0.1:@SERVER_" + number + "@");
+    return "postgresql://postgres@" + formatAddress(number);
   }
 
   /** Returns one line per row. */

@@ -43,18 +43,22 @@ final class RedisDeployment implements AutoCloseable {
     }
   }
 
-  void startSentinels() throws IOException {
+  /** Returns their ports. */
+  List<Integer> startSentinels() throws IOException {
+    List<Integer> ports = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
-      startProcess(
-          """
+      ports.add(
+          startProcess(
+              """
           sentinel monitor payments 127.0.0.1 %d 2
           sentinel auth-pass payments %s
           sentinel down-after-milliseconds payments 3000
           sentinel failover-timeout payments 5000
           """
-              .formatted(getPort(0), PASSWORD),
-          "--sentinel");
+                  .formatted(getPort(0), PASSWORD),
+              "--sentinel"));
     }
+    return ports;
   }
 
   int getPort(int serverIndex) {

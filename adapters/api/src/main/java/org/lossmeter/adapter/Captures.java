@@ -1,0 +1,106 @@
+package org.lossmeter.adapter;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.AdapterJars;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.CommitOverride;
+import org.lossmeter.settings.ClusterCapture;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.TrialSettings;
+
+/** Takes the capture of a running cluster, and refuses a trial that cannot reproduce one. */
+public final class Captures {
+  private static final Pattern VERSION = Pattern.compile("(?<=^|[ =v])\\d+(\\.\\d+)+");
+
+  private Captures() {}
+
+  /** Reads the cluster that {@code database.cluster} names. */
+  public static ClusterCapture captureCluster(
+      TrialSettings settings, LocalConfiguration machine, ClusterCapturer.@Nullable ToolAccess tool)
+      throws IOException {
+    String type = settings.database().type();
+    ClusterCapturer capturer = findCapturer(type);
+    AdapterContext context = AdapterContext.ofAttachedCluster(settings, machine);
+    try {
+      ClusterCapturer.Report report = capturer.captureCluster(context, tool);
+      return new ClusterCapture(
+          ClusterCapture.VERSION,
+          type,
+          Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+          report.nodes(),
+          report.outsidePeers(),
+          report.commitOverrides(),
+          report.unsupported());
+    } finally {
+      context.dialer().close();
+    }
+  }
+
+  /** Throws unless this machine can start servers like those of {@code capture}. */
+  static void checkServers(ClusterCapture capture, LocalConfiguration machine) throws IOException {
+    ClusterCapturer capturer = findCapturer(capture.type());
+    int numberCount = capturer.countSeriesNumbers();
+    String series = parseSeries(capturer.queryProgramVersion(capture.type(), machine), numberCount);
+    List<String> errors = new ArrayList<>();
+    capture
+        .unsupported()
+        .forEach(text -> errors.add("a trial cannot reproduce the capture: " + text));
+    capture.nodes().stream()
+        .map(node -> parseSeries(node.version(), numberCount))
+        .distinct()
+        .filter(captured -> !captured.equals(series))
+        .map(
+            captured ->
+                "the captured cluster runs %s %s, but this machine's program is %s; name a matching one in binary_directories"
+                    .formatted(capture.type(), captured, series))
+        .forEach(errors::add);
+    UsageException.throwIfAny(errors);
+  }
+
+  /** Returns {@code inspection} with the capture's overrides, unless an outside peer matters. */
+  static ConfigurationInspection applyCapture(
+      ClusterCapture capture, ConfigurationInspection inspection) {
+    UsageException.throwIfAny(
+        capture.outsidePeers().stream()
+            .filter(ClusterCapture.Peer::confirmsCommits)
+            .filter(peer -> inspection.replication().mode() != ReplicationMode.ASYNC)
+            .map(
+                peer ->
+                    ("a trial cannot reproduce the capture: %s confirms commits that no captured replica may have."
+                            + " Capture it as a node if it can be promoted, or else stop it from confirming commits")
+                        .formatted(peer.description()))
+            .toList());
+    return inspection.withCommitOverrides(
+        capture.commitOverrides().stream()
+            .map(setting -> new CommitOverride(setting.scope(), setting.name(), setting.value()))
+            .toList());
+  }
+
+  private static String parseSeries(String versionText, int numberCount) {
+    Matcher version = VERSION.matcher(versionText);
+    return version.find()
+        ? Arrays.stream(version.group().split("\\."))
+            .limit(numberCount)
+            .collect(Collectors.joining("."))
+        : versionText.strip();
+  }
+
+  private static ClusterCapturer findCapturer(String type) {
+    return ServiceLoader.load(ClusterCapturer.class, AdapterJars.getClassLoader()).stream()
+        .map(ServiceLoader.Provider::get)
+        .filter(capturer -> capturer.listTypes().contains(type))
+        .findFirst()
+        .orElseThrow(() -> new UsageException("database.type " + type + " cannot be captured"));
+  }
+}

@@ -1,0 +1,162 @@
+package org.lossmeter.adapters.mysql;
+
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ClusterCapturer;
+import org.lossmeter.adapters.configuration.CapturedNodes;
+import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.ClusterCapture;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+
+/** Captures a MySQL or MariaDB cluster. */
+public final class MysqlCapturer implements ClusterCapturer {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** The errors of a statement that needs a table's or a global privilege. */
+  private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1142, 1227);
+
+  private static final Pattern UNLOGGED_SESSION = Pattern.compile("(?i)\\bsql_log_bin\\b");
+
+  @Override
+  public List<String> listTypes() {
+    return List.of("mysql", "mariadb");
+  }
+
+  @Override
+  public String queryProgramVersion(String type, LocalConfiguration machine) throws IOException {
+    String program = createFlavor(type).getServerProgram();
+    return ServerPrograms.runProgram(
+        List.of(
+            ServerPrograms.findProgram(type, machine, program).toString(),
+            "--no-defaults",
+            "--version"));
+  }
+
+  @Override
+  public int countSeriesNumbers() {
+    return 2;
+  }
+
+  @Override
+  public Report captureCluster(AdapterContext context, @Nullable ToolAccess tool)
+      throws IOException {
+    if (tool != null) {
+      throw new UsageException("--failover-tool applies only to Patroni and Sentinel");
+    }
+    List<CapturedServer> servers = queryServers(context);
+    return new Report(
+        servers.stream().map(CapturedServer::describeNode).toList(),
+        listOutsidePeers(servers),
+        servers.stream()
+            .filter(
+                server ->
+                    UNLOGGED_SESSION.matcher(server.variables().getText("init_connect")).find())
+            .map(
+                server ->
+                    new ClusterCapture.ScopedSetting(
+                        "the sessions on " + server.address(), "init_connect", "SET sql_log_bin"))
+            .toList(),
+        servers.stream()
+            .flatMap(server -> listUnsupported(server, servers.get(0)).stream())
+            .toList());
+  }
+
+  private static List<CapturedServer> queryServers(AdapterContext context) throws IOException {
+    Flavor flavor = createFlavor(context.plan().settings().database().type());
+    MysqlConnector connector = MysqlConnector.forCapture(context);
+    List<CapturedServer> servers = new ArrayList<>();
+    for (ProcessPlan node : context.plan().getProcesses(Role.DATABASE)) {
+      try (Connection connection = connector.openConnection(node.name(), TIMEOUT)) {
+        SqlSession session = new SqlSession(connection);
+        checkFlavor(node, session.queryText("SELECT @@version"), flavor);
+        servers.add(CapturedServer.queryServer(node.address().toString(), flavor, session));
+      } catch (SQLException e) {
+        if (PRIVILEGE_ERRORS.contains(e.getErrorCode())) {
+          throw new UsageException(
+              "%s: the account lacks a grant (%s); a capture needs %s"
+                  .formatted(node.address(), e.getMessage(), describeGrants(flavor)),
+              e);
+        }
+        throw new IOException(node.address() + ": " + e.getMessage(), e);
+      }
+    }
+    return CapturedNodes.sortPrimaryFirst(
+        servers, CapturedServer::isPrimary, CapturedServer::address);
+  }
+
+  private static void checkFlavor(ProcessPlan node, String version, Flavor flavor) {
+    if (version.contains("MariaDB") != flavor instanceof MariadbFlavor) {
+      throw new UsageException(
+          "--type is %s, but %s has version %s"
+              .formatted(flavor.getType(), node.address(), version));
+    }
+  }
+
+  private static String describeGrants(Flavor flavor) {
+    return flavor instanceof MariadbFlavor
+        ? "GRANT BINLOG MONITOR, REPLICA MONITOR ON *.*"
+        : "GRANT REPLICATION CLIENT ON *.*";
+  }
+
+  /** The primary counts its semi-sync clients, but does not name them to such an account. */
+  private static List<ClusterCapture.Peer> listOutsidePeers(List<CapturedServer> servers) {
+    long outsideCount =
+        servers.get(0).status().getCount("rpl_semi_sync_source_clients")
+            - servers.stream()
+                .skip(1)
+                .filter(server -> server.status().isEnabled("rpl_semi_sync_replica_status"))
+                .count();
+    return outsideCount <= 0
+        ? List.of()
+        : List.of(
+            new ClusterCapture.Peer(
+                Numbers.formatCount(outsideCount, "further semi-sync client")
+                    + " of "
+                    + servers.get(0).address(),
+                true));
+  }
+
+  private static List<String> listUnsupported(CapturedServer server, CapturedServer primary) {
+    List<String> problems = new ArrayList<>();
+    for (ClusterPlugin plugin : ClusterPlugin.values()) {
+      if (ClusterPlugin.isSelectedBy(server.variables().getText(plugin.getVariableName()))) {
+        problems.add(plugin.formatRefusal(server.address()));
+      }
+    }
+    for (ServerVariables channel : server.listRunningChannels()) {
+      if (!channel.getText("source_server_id").equals(primary.variables().getText("server_id"))) {
+        problems.add(
+            "%s does not replicate directly from the primary %s"
+                .formatted(server.address(), primary.address()));
+      }
+      if (channel.getCount("sql_delay") > 0) {
+        problems.add(server.address() + " is a delayed replica");
+      }
+      if (server.variables().isEnabled(ServerVariables.REPLICA_ENABLED)
+          && primary.variables().isEnabled(ServerVariables.SOURCE_ENABLED)
+          && !server.status().isEnabled("rpl_semi_sync_replica_status")) {
+        problems.add(
+            server.address()
+                + " has semi-sync enabled, but confirms no commit until its receiver thread is restarted");
+      }
+    }
+    return problems;
+  }
+
+  private static Flavor createFlavor(String type) {
+    return type.equals("mariadb") ? new MariadbFlavor() : new MysqlFlavor();
+  }
+}

@@ -1,0 +1,60 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.recording.observation.MissingInput;
+import org.lossmeter.settings.ConfigurationFiles;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+
+/** Finds what the user's files leave open about the servers that they describe. */
+record MissingInputs(
+    TrialSettings settings, LocalConfiguration machine, List<NodeConfiguration> nodes) {
+  List<MissingInput> listInputs() {
+    return nodes.stream().flatMap(this::streamInputs).distinct().toList();
+  }
+
+  private Stream<MissingInput> streamInputs(NodeConfiguration node) {
+    ConfigurationFiles files = machine.findFiles(settings, node.name);
+    return settings.database().configuration() == null || files.capture() != null
+        ? Stream.empty()
+        : Stream.concat(
+            checkAlteredFile(node, files).stream(), checkStandbyNames(node, files).stream());
+  }
+
+  private static Optional<MissingInput> checkAlteredFile(
+      NodeConfiguration node, ConfigurationFiles files) {
+    return files.persistedSettingsStated() || node.user.files().hasLocatedAlteredFile()
+        ? Optional.empty()
+        : Optional.of(
+            new MissingInput(
+                "persisted_settings",
+                "The files do not locate the data directory, whose postgresql.auto.conf would override them."));
+  }
+
+  private Optional<MissingInput> checkStandbyNames(
+      NodeConfiguration node, ConfigurationFiles files) {
+    List<String> stated = files.standbyNames();
+    return node.findUserStandbyNames().stream()
+        .flatMap(parameter -> StandbyNames.parseValue(parameter.value()).names().stream())
+        .filter(name -> !isNodeName(name))
+        .filter(
+            name ->
+                stated == null
+                    || !(name.equals(StandbyNames.WILDCARD)
+                        || stated.stream().anyMatch(name::equalsIgnoreCase)))
+        .findFirst()
+        .map(
+            name ->
+                new MissingInput(
+                    "standby_names",
+                    "The files do not show whether %s in synchronous_standby_names matches a log receiver."
+                        .formatted(name)));
+  }
+
+  private boolean isNodeName(String name) {
+    return nodes.stream()
+        .anyMatch(node -> StandbyNames.hasName(node.name, node.user.getStandbyName(), name));
+  }
+}

@@ -1,0 +1,142 @@
+package org.lossmeter.systemtests.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.Json;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** Captures clusters that were started without lossmeter, and runs trials from the captures. */
+@Tag("extended")
+@Tag("postgresql")
+class PostgresqlCaptureTest {
+  private static final Path TEMPLATES = Path.of("src/test/resources/postgresql/differential");
+  private static final String SECRET = "archive-secret";
+
+  @TempDir Path files;
+  @TempDir Path output;
+
+  @Test
+  void equalFilesGiveDifferentCapturesIfTheClustersDiffer() throws Exception {
+    AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
+    try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
+      cluster.startServers();
+      writeLocalConfiguration(cluster);
+      runSql(cluster, "CREATE ROLE monitor LOGIN");
+      assertThat(startCapture().awaitExit(2).readStderr()).contains("GRANT pg_monitor TO monitor");
+
+      runSql(cluster, "GRANT pg_monitor TO monitor");
+      runSql(cluster, "ALTER SYSTEM SET wal_writer_delay = '123ms'");
+      runSql(cluster, "ALTER SYSTEM SET archive_command = 'archive --key " + SECRET + "'");
+      runSql(cluster, "SELECT pg_reload_conf()");
+      JsonNode safe = takeCapture();
+      assertThat(safe.get("outside_peers")).isEmpty();
+      assertThat(safe.get("commit_overrides")).isEmpty();
+      assertThat(safe.toString()).doesNotContain(SECRET, files.toString());
+
+      runSql(cluster, "CREATE ROLE payments LOGIN");
+      runSql(cluster, "ALTER ROLE payments SET synchronous_commit = off");
+      takeCapture();
+      JsonNode primary = runTrial().at("/trial/observations/servers/0");
+      assertThat(primary.at("/settings/wal_writer_delay").asText()).isEqualTo("123");
+      assertThat(primary.at("/replication/mode").asText()).isNotEqualTo("async");
+      assertThat(primary.has("missing_inputs")).isFalse();
+      assertThat(primary.at("/commit_overrides/0/scope").asText()).isEqualTo("role payments");
+
+      cluster.startLogReceiver("nightly");
+      assertThat(takeCapture().at("/outside_peers/0/confirms_commits").asBoolean()).isTrue();
+      try (RunningTrial refused = startTrial()) {
+        assertThat(refused.process.awaitExit(2).readStderr())
+            .contains("the log receiver nightly confirms commits");
+      }
+    }
+  }
+
+  @Test
+  void trialRunsTheDynamicConfigurationOfPatroni() throws Exception {
+    AdapterContractTest.assumeRunnable(
+        List.of("database.type=postgresql", "failover.manager=patroni"));
+    try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
+      cluster.startPatroni();
+      writeLocalConfiguration(cluster);
+      runSql(cluster, "CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
+      cluster.patchDynamicConfiguration("{\"maximum_lag_on_failover\": 4321}");
+      assertThat(startCapture().awaitExit(2).readStderr()).contains("--failover-tool");
+      takeCapture("--failover-tool", cluster.formatApiUrl());
+    }
+
+    JsonNode primary = runTrial("failover.manager=patroni").at("/trial/observations/servers/0");
+
+    assertThat(primary.at("/settings/patroni.maximum_lag_on_failover").asText()).isEqualTo("4321");
+    assertThat(primary.at("/settings/patroni.synchronous_mode").asText()).isEqualTo("true");
+    assertThat(primary.has("missing_inputs")).isFalse();
+  }
+
+  /** The standby is listed first, and the configuration also has the cluster's files. */
+  private void writeLocalConfiguration(DirectPostgresqlCluster cluster) throws IOException {
+    Files.writeString(
+        output.resolve("local.yaml"),
+        """
+        clusters: {production: {nodes: ["%s", "%s"], user: monitor}}
+        configurations: {production: {capture: capture.json, server: "%s"}}
+        """
+            .formatted(
+                cluster.formatAddress(2),
+                cluster.formatAddress(1),
+                files.resolve("postgresql.conf")));
+  }
+
+  private static void runSql(DirectPostgresqlCluster cluster, String sql) throws IOException {
+    cluster.runQuery(cluster.formatUrl(1), sql);
+  }
+
+  private LossmeterProcess startCapture(String... options) throws IOException {
+    return new LossmeterProcess(
+        output,
+        Stream.concat(
+                Stream.of(
+                    "capture",
+                    "production",
+                    "--type=postgresql",
+                    "--local-config=local.yaml",
+                    "--output=capture.json"),
+                Stream.of(options))
+            .toList());
+  }
+
+  private JsonNode takeCapture(String... options) throws IOException {
+    startCapture(options).awaitExit(0);
+    return Json.getMapper().readTree(output.resolve("capture.json").toFile());
+  }
+
+  /** A trial without a fault is inconclusive. */
+  private JsonNode runTrial(String... settings) throws IOException {
+    try (RunningTrial trial = startTrial(settings)) {
+      return trial.awaitResult(5);
+    }
+  }
+
+  private RunningTrial startTrial(String... settings) throws IOException {
+    return new RunningTrial(
+        Files.createTempDirectory(output, "trial"),
+        Stream.concat(
+                Stream.of(
+                    "--local-config=" + output.resolve("local.yaml"),
+                    "database.type=postgresql",
+                    "database.nodes=2",
+                    "database.configuration=production",
+                    "fault.type=none",
+                    "load.clients=2",
+                    "load.rate=20"),
+                Stream.of(settings))
+            .toArray(String[]::new));
+  }
+}

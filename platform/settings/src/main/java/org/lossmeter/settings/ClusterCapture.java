@@ -1,0 +1,108 @@
+package org.lossmeter.settings;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
+
+/**
+ * The file that {@code lossmeter capture} writes: what a running cluster reported. It holds no
+ * secret.
+ *
+ * @param type the {@code database.type}
+ * @param capturedAt the time in ISO 8601
+ * @param nodes the primary, followed by its replicas
+ * @param outsidePeers what else replicates from the nodes
+ * @param commitOverrides the settings of roles and databases that weaken commits
+ * @param unsupported sentences that each describe something that no trial can reproduce
+ */
+public record ClusterCapture(
+    int captureVersion,
+    String type,
+    String capturedAt,
+    List<Node> nodes,
+    List<Peer> outsidePeers,
+    List<ScopedSetting> commitOverrides,
+    List<String> unsupported) {
+  public static final int VERSION = 1;
+
+  private static final long MAX_FILE_BYTES = 4 << 20;
+
+  /**
+   * One server.
+   *
+   * @param server its effective settings, as lines of its own configuration file
+   * @param failoverTool likewise for its failover tool; empty if that was not captured
+   * @param omitted the names of the settings that set an identity, an address, a path or a secret
+   */
+  public record Node(
+      String address,
+      String version,
+      List<String> server,
+      List<String> failoverTool,
+      List<String> omitted) {
+    public Node {
+      Objects.requireNonNull(address, "address");
+      Objects.requireNonNull(version, "version");
+      server = List.copyOf(server);
+      failoverTool = List.copyOf(failoverTool);
+      omitted = List.copyOf(omitted);
+    }
+  }
+
+  /**
+   * A replica or log receiver that is not among the nodes.
+   *
+   * @param confirmsCommits whether a primary may acknowledge a write on its confirmation
+   */
+  public record Peer(String description, boolean confirmsCommits) {
+    public Peer {
+      Objects.requireNonNull(description, "description");
+    }
+  }
+
+  /** A setting for the sessions that {@code scope} names, such as {@code role payments}. */
+  public record ScopedSetting(String scope, String name, String value) {
+    public ScopedSetting {
+      Objects.requireNonNull(scope, "scope");
+      Objects.requireNonNull(name, "name");
+      Objects.requireNonNull(value, "value");
+    }
+  }
+
+  public ClusterCapture {
+    Objects.requireNonNull(type, "type");
+    Objects.requireNonNull(capturedAt, "capturedAt");
+    nodes = List.copyOf(nodes);
+    outsidePeers = List.copyOf(outsidePeers);
+    commitOverrides = List.copyOf(commitOverrides);
+    unsupported = List.copyOf(unsupported);
+  }
+
+  /** Throws a {@link UsageException} unless {@code file} is a capture that this release reads. */
+  public static ClusterCapture readFile(Path file) {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw new IOException("it is larger than " + MAX_FILE_BYTES + " bytes");
+      }
+      int version = Json.getMapper().readTree(file.toFile()).path("capture_version").asInt();
+      if (version != VERSION) {
+        throw new IOException("capture_version is " + version + "; expected " + VERSION);
+      }
+      return Json.getMapper().readValue(file.toFile(), ClusterCapture.class);
+    } catch (IOException e) {
+      throw new UsageException(
+          "cannot read the capture %s, which `lossmeter capture` writes: %s"
+              .formatted(file, e.toString().lines().findFirst().orElse("")),
+          e);
+    }
+  }
+
+  /** Returns the date of the capture, such as 2027-01-31. */
+  public String formatDate() {
+    return capturedAt.split("T", 2)[0];
+  }
+}
