@@ -35,12 +35,18 @@ final class Disappearances {
       found = disappeared.isEmpty() ? found : found.subtract(disappeared);
       found.addRanges(read.covered().subtract(absent));
       // An ack that returned lies outside this read's own writes, and can disappear again.
-      found.addRanges(everAbsent.intersect(acks).intersect(read.rows().state().valid()));
+      found.addRanges(
+          selectEverAbsent(read.rows().state().valid().subtract(read.covered())).intersect(acks));
     }
   }
 
   void addFinalRead(IdentitySet state) {
     addDisappeared(rowsByRound.size() - 1, found.subtract(state));
+  }
+
+  /** Unlike an intersection, a subtraction skips the earlier rounds if {@code rows} follow them. */
+  private IdentitySet selectEverAbsent(IdentitySet rows) {
+    return rows.subtract(rows.subtract(everAbsent));
   }
 
   private void addDisappeared(int roundIndex, IdentitySet rows) {

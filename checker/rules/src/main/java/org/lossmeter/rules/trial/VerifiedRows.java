@@ -17,7 +17,8 @@ public record VerifiedRows(IdentitySet identities) {
    * skippedRowCount}.
    */
   public long countOlderRows(ReadRows rows, long skippedRowCount) {
-    return skippedRowCount + rows.state().valid().intersect(identities).getCardinality();
+    IdentitySet state = rows.state().valid();
+    return skippedRowCount + state.getCardinality() - state.subtract(identities).getCardinality();
   }
 
   /**
@@ -44,7 +45,8 @@ public record VerifiedRows(IdentitySet identities) {
    * Returns the verified rows after a round whose settled primary gave the {@code recorded} rows.
    */
   public VerifiedRows addRound(ReadRows recorded, IdentitySet cut) {
-    return new VerifiedRows(
-        identities.subtract(recorded.missing()).union(recorded.state().valid().intersect(cut)));
+    IdentitySet kept =
+        recorded.missing().isEmpty() ? identities : identities.subtract(recorded.missing());
+    return new VerifiedRows(kept.union(recorded.state().valid().intersect(cut)));
   }
 }
