@@ -1,5 +1,6 @@
 package org.lossmeter.volume;
 
+import com.sun.jna.Platform;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,6 +56,7 @@ final class RequestHandler {
   private static final int FATTR_SIZE = 1 << 3;
   private static final int FATTR_MTIME = 1 << 5;
   private static final int O_DSYNC = 010000;
+  private static final int O_DIRECT = Platform.isARM() ? 0200000 : 040000;
   private static final int BLOCK_BYTES = 4096;
 
   /** Only this mount changes the files, so the kernel's cache stays valid. */
@@ -163,8 +165,9 @@ final class RequestHandler {
     if (offset + length > file.size) {
       requireSpace(request);
     }
-    file.writesSynchronously = (request.body().getInt(32) & O_DSYNC) != 0;
-    cache.writeBytes(file, offset, request.body().slice(40, length));
+    int openFlags = request.body().getInt(32);
+    file.writesSynchronously = (openFlags & O_DSYNC) != 0;
+    cache.writeBytes(file, offset, request.body().slice(40, length), (openFlags & O_DIRECT) != 0);
     return length;
   }
 

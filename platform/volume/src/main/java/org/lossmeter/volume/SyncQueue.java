@@ -118,14 +118,14 @@ final class SyncQueue {
       return false;
     }
     if (sync.caller.isParked()) {
-      cache.markDurable(sync.file, sync.sequence);
+      cache.completeSync(sync.file, sync.sequence);
       return sync.caller.releaseThread();
     }
     if (faults.isFailing() && !sync.caller.isAgent()) {
       faults.recordRefusal();
       mount.sendStatus(sync.requestId, Errno.EIO);
     } else {
-      cache.markDurable(sync.file, sync.sequence);
+      cache.completeSync(sync.file, sync.sequence);
       mount.sendStatus(sync.requestId, 0);
     }
     return true;

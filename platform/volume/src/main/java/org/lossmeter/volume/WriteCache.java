@@ -8,9 +8,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.storage.DiscardedWrites;
 
@@ -51,6 +54,10 @@ final class WriteCache {
   private final FileContents contents;
   private final Map<Long, UndoRecord> recordsBySequence = new LinkedHashMap<>();
   private final Map<Inode, Deque<UndoRecord>> recordsByFile = new HashMap<>();
+
+  /** The writes with O_DIRECT, which have reached the device's cache, by sequence number. */
+  private final NavigableMap<Long, UndoRecord> directRecords = new TreeMap<>();
+
   private long lastSequence;
   private long undoBytes;
 
@@ -58,8 +65,11 @@ final class WriteCache {
     this.contents = contents;
   }
 
-  void writeBytes(Inode file, long offset, ByteBuffer source) throws IOException {
+  void writeBytes(Inode file, long offset, ByteBuffer source, boolean direct) throws IOException {
     addRecord(file, offset, source.remaining(), source.remaining());
+    if (direct && !file.isDeleted()) {
+      directRecords.put(lastSequence, recordsBySequence.get(lastSequence));
+    }
     contents.writeBytes(file, offset, source);
   }
 
@@ -87,12 +97,28 @@ final class WriteCache {
     return recordsByFile.containsKey(file);
   }
 
+  /**
+   * Completes a sync of {@code file} that began at {@code sequence}. It flushes the device's cache,
+   * and with it the direct writes to every file, on which InnoDB relies.
+   */
+  void completeSync(Inode file, long sequence) {
+    markDurable(file, sequence);
+    flushDevice(sequence);
+  }
+
+  private void flushDevice(long sequence) {
+    for (UndoRecord record : List.copyOf(directRecords.headMap(sequence, true).values())) {
+      markDurable(record.file(), record.sequence());
+    }
+  }
+
   /** Makes the changes of {@code file} up to {@code sequence} durable. */
   void markDurable(Inode file, long sequence) {
     Deque<UndoRecord> records = recordsByFile.get(file);
     while (records != null && !records.isEmpty() && records.element().sequence() <= sequence) {
       UndoRecord record = records.remove();
       recordsBySequence.remove(record.sequence());
+      directRecords.remove(record.sequence());
       undoBytes -= record.oldBytes().capacity() + RECORD_OVERHEAD_BYTES;
       if (records.isEmpty()) {
         recordsByFile.remove(file);
@@ -116,25 +142,31 @@ final class WriteCache {
   void markAllDurable() {
     recordsBySequence.clear();
     recordsByFile.clear();
+    directRecords.clear();
     undoBytes = 0;
   }
 
   /**
    * Undoes every change that is not durable. With {@code tearing}, each file instead keeps its
-   * changes up to a random sector boundary inside one of its writes.
+   * changes up to a random sector boundary inside one of its writes. The device stores direct
+   * writes in order, so at most one of those is torn, and the earlier ones are kept.
    */
   DiscardedWrites discardChanges(@Nullable RandomGenerator tearing) throws IOException {
     long discardedBytes = 0;
     int tornCount = 0;
+    long tornDirectSequence = drawTornSequence(directRecords.values().stream(), tearing);
+    flushDevice(tornDirectSequence - 1);
     for (Inode file :
         recordsBySequence.values().stream().map(UndoRecord::file).distinct().toList()) {
       Deque<UndoRecord> records = Objects.requireNonNull(recordsByFile.get(file));
-      List<UndoRecord> tearable =
-          records.stream().filter(record -> record.countBoundaries() > 0).toList();
       long tornSequence =
-          tearing == null || tearable.isEmpty()
-              ? 0
-              : tearable.get(tearing.nextInt(tearable.size())).sequence();
+          drawTornSequence(
+              records.stream()
+                  .filter(
+                      record ->
+                          record.sequence() == tornDirectSequence
+                              || !directRecords.containsKey(record.sequence())),
+              tearing);
       while (!records.isEmpty() && records.getLast().sequence() >= tornSequence) {
         UndoRecord record = records.removeLast();
         long keptEndOffset = record.offset();
@@ -149,6 +181,15 @@ final class WriteCache {
     }
     markAllDurable();
     return new DiscardedWrites(discardedBytes, tornCount);
+  }
+
+  /** Returns 0 without {@code tearing}, or if no write crosses a sector boundary. */
+  private static long drawTornSequence(
+      Stream<UndoRecord> records, @Nullable RandomGenerator tearing) {
+    List<UndoRecord> tearable = records.filter(record -> record.countBoundaries() > 0).toList();
+    return tearing == null || tearable.isEmpty()
+        ? 0
+        : tearable.get(tearing.nextInt(tearable.size())).sequence();
   }
 
   /** Returns the number of written bytes that were removed. */

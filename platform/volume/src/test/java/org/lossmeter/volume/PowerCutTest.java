@@ -42,6 +42,35 @@ class PowerCutTest extends VolumeFixture {
     assertThat(runScript("cat log")).isEqualTo("f".repeat(4096));
   }
 
+  /** InnoDB syncs neither its doublewrite file nor, under O_DIRECT_NO_FSYNC, its tables. */
+  @Test
+  void syncOfAnyFileKeepsEarlierDirectWrites() throws IOException {
+    runScript(
+        """
+        dd if=/dev/zero of=direct bs=4096 count=1 oflag=direct
+        dd if=/dev/zero of=buffered bs=4096 count=1
+        printf record >log; sync log
+        dd if=/dev/zero of=later bs=4096 count=1 oflag=direct
+        """);
+
+    cutPower();
+
+    assertThat(runScript("stat --printf='%s ' direct buffered later")).isEqualTo("4096 0 0");
+  }
+
+  @Test
+  void tornDirectWriteFollowsAllEarlierOnes() throws IOException {
+    for (long seed = 0; seed < 8; seed++) {
+      runScript(
+          "rm -f 1 2 3; for name in 1 2 3; do dd if=/dev/zero of=$name bs=1024 count=1 oflag=direct; done");
+
+      volume.discardUnsyncedWrites(OptionalLong.of(seed));
+
+      assertThat(runScript("stat --printf='%s ' 1 2 3"))
+          .isIn("512 0 0", "1024 512 0", "1024 1024 512");
+    }
+  }
+
   @Test
   void syncCoversOnlyTheWritesBeforeIt() throws Exception {
     faults.setStalled(true);
