@@ -1,5 +1,7 @@
 package org.lossmeter.simulation.controller;
 
+import org.lossmeter.recording.history.RoundSamples;
+import org.lossmeter.recording.history.ProbeReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -43,6 +45,26 @@ class TakeoverTest {
     assertThat(trial.invalidity() == null).isEqualTo(action.equals("link-stall"));
     assertThat(replaced.agent.revertedMillis.getOrDefault("fault", 40_000L))
         .isGreaterThanOrEqualTo(40_000);
+  }
+
+  /** The first controller is replaced at 12 s, while the partition lasts and commits wait. */
+  @Test
+  void successorRecordsTheSamplesFromBeforeItsStart() {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}]");
+    trial.worker.probeReply = ProbeReply.ADMITTED;
+    trial.runAt(10_000, () -> trial.worker.capacity = 0);
+    trial.runAt(12_000, trial::startController);
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(13_000, () -> trial.worker.capacity = 1_000);
+
+    RoundSamples samples = trial.runRound().samples();
+
+    assertThat(samples.loadSamples().get(0).startMillis()).isLessThanOrEqualTo(8_000);
+    assertThat(samples.probeSamples().get(0).reply()).isEqualTo(ProbeReply.ADMITTED);
+    assertThat(samples.probeSamples().get(0).sentMillis()).isBetween(10_000L, 10_300L);
+    assertThat(samples.probeSamples().get(0).endMillis()).isGreaterThan(12_000);
   }
 
   @Test
