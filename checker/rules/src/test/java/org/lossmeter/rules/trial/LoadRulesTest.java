@@ -36,7 +36,7 @@ class LoadRulesTest {
       {}                                             |
       {"window_start": null}                         | UNDER_LOAD, INSUFFICIENT_ACKS
       {"promotion": null}                            | UNDER_LOAD
-      {"promotion": {"acknowledged_by_node": {}}}    | UNDER_LOAD
+      {"window_start": {"sent": 999999, "acknowledged_by_node": {}}} | UNDER_LOAD
       {"samples": null}                              | UNDER_LOAD
       {"fault_start": null}                          | INSUFFICIENT_ACKS
       {"fault_start": {"acknowledged_by_node": {}}}  | NO_ACKS_BEFORE_FAULT

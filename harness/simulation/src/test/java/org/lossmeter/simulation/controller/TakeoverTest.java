@@ -1,7 +1,5 @@
 package org.lossmeter.simulation.controller;
 
-import org.lossmeter.recording.history.RoundSamples;
-import org.lossmeter.recording.history.ProbeReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.ProbeReply;
+import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleIndex;
 import org.lossmeter.recording.observation.RoleObservation;
