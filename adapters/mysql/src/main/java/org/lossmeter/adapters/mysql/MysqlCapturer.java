@@ -98,7 +98,7 @@ public final class MysqlCapturer implements ClusterCapturer {
   }
 
   private static void checkFlavor(ProcessPlan node, String version, Flavor flavor) {
-    if (version.contains("MariaDB") != flavor instanceof MariadbFlavor) {
+    if (version.contains("MariaDB") != (flavor instanceof MariadbFlavor)) {
       throw new UsageException(
           "--type is %s, but %s has version %s"
               .formatted(flavor.getType(), node.address(), version));

@@ -129,7 +129,7 @@ public final class PostgresqlCapturer implements ClusterCapturer {
   /** Synchronous mode selects any of Patroni's members. */
   private static boolean mayConfirmCommits(
       String name, List<CapturedServer> servers, @Nullable PatroniCapture patroni) {
-    return patroni != null && patroni.isSynchronous()
+    return (patroni != null && patroni.isSynchronous())
         ? patroni.members().findValuesAsText("name").contains(name)
         : servers.stream().anyMatch(server -> server.getAwaitedNames().matchesStandby(name));
   }

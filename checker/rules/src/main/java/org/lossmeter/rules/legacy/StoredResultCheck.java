@@ -80,7 +80,7 @@ final class StoredResultCheck {
         counts.lost() > 0 ? Verdict.LOSS : clean ? Verdict.ZERO_LOSS : Verdict.INCONCLUSIVE;
     // From format 3, an unverified primary raises the upper bound.
     return conclusion.at("/loss_bounds/lower").asLong(-1) == counted.lower()
-        && (formatVersion > 2 && hasReason("unread_primary")
+        && ((formatVersion > 2 && hasReason("unread_primary"))
             ? upper >= counted.upper()
             : upper == counted.upper())
         && verdict.equals(expected.getLabel());
