@@ -16,5 +16,9 @@
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-load</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-result</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -48,4 +48,15 @@ public record AttemptSummary(
   public boolean hasFailedCalibration() {
     return calibration != null && calibration.status() == CalibrationOutcome.Status.FAILED;
   }
+
+  /**
+   * Returns whether the attempt has started and has no recording yet. Its verdict is provisional.
+   */
+  public boolean awaitsCollection() {
+    return attemptId != null && recordingDigest == null;
+  }
+
+  public String formatVerdict() {
+    return awaitsCollection() ? "uncollected" : verdict.getLabel();
+  }
 }

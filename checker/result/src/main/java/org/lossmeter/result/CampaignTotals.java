@@ -13,6 +13,7 @@ import org.lossmeter.recording.LossBounds;
  *
  * @param failovers conclusive rounds, except recoveries
  * @param recoveries conclusive rounds in which the original primary resumed its role
+ * @param uncollectedAttempts started attempts that have no recording yet
  * @param unresolvedAttempts invalid and inconclusive attempts that may hide a loss
  * @param uncountedFaults attempts whose fault began and that have no counts, replaced or not
  * @param unboundedAttempts invalid attempts that no rerun replaces, or whose trial is pending; with
@@ -32,6 +33,7 @@ public record CampaignTotals(
     int recoveries,
     int recoveriesWithLoss,
     int invalidAttempts,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int uncollectedAttempts,
     int inconclusiveAttempts,
     int unresolvedAttempts,
     int uncountedFaults,
@@ -60,7 +62,10 @@ public record CampaignTotals(
         tallies.stream().mapToInt(rounds -> rounds.withLoss() - rounds.recoveriesWithLoss()).sum(),
         tallies.stream().mapToInt(RoundTally::recoveries).sum(),
         tallies.stream().mapToInt(RoundTally::recoveriesWithLoss).sum(),
-        Lists.countMatches(attempts, attempt -> attempt.verdict() == Verdict.INVALID),
+        Lists.countMatches(
+            attempts,
+            attempt -> attempt.verdict() == Verdict.INVALID && !attempt.awaitsCollection()),
+        Lists.countMatches(attempts, AttemptSummary::awaitsCollection),
         Lists.countMatches(attempts, attempt -> attempt.verdict() == Verdict.INCONCLUSIVE),
         unresolvedAttempts,
         uncountedFaults,
@@ -100,7 +105,7 @@ public record CampaignTotals(
   }
 
   public int countConclusiveAttempts() {
-    return attempts - inconclusiveAttempts - invalidAttempts;
+    return attempts - inconclusiveAttempts - invalidAttempts - uncollectedAttempts;
   }
 
   /** Returns the conclusive rounds. */

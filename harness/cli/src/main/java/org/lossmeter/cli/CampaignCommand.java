@@ -3,12 +3,14 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
+import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
 import org.lossmeter.settings.CampaignLoader;
@@ -40,8 +42,15 @@ final class CampaignCommand implements Callable<Integer> {
 
   @Option(
       names = "--resume",
-      description = "Continue the campaign in DIR or, if DIR is empty, the one on the agents.")
+      description = "Continue the campaign in DIR, or start one if DIR is empty.")
   boolean resume;
+
+  @Option(
+      names = "--id",
+      paramLabel = "NAME",
+      description =
+          "Create or continue the campaign NAME, or rebuild it from the agents if DIR is empty.")
+  @Nullable String campaignId;
 
   @Option(
       names = "--deadline",
@@ -59,6 +68,7 @@ final class CampaignCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Print the cores, disk and hours needed; run nothing.")
   boolean dryRun;
 
+  @Mixin AnswerOptionsMixin answerOptions;
   @Mixin RunOptionsMixin runOptions;
 
   @Override
@@ -67,6 +77,7 @@ final class CampaignCommand implements Callable<Integer> {
     if (outputDirectory == null && !dryRun) {
       throw new ParameterException(spec.commandLine(), "Missing required option: '--output=DIR'");
     }
+    CampaignRequest request = new CampaignRequest(campaignId, resume, answerOptions.excludedIds);
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
     CampaignSettings settings =
         CampaignLoader.load(
@@ -80,7 +91,7 @@ final class CampaignCommand implements Callable<Integer> {
     return ShutdownGuard.runCommand(
         cancellation ->
             printResult(
-                createRun(settings, directory, cancellation).runCampaign(resume), directory));
+                createRun(settings, directory, cancellation).runCampaign(request), directory));
   }
 
   private CampaignRun createRun(
@@ -93,6 +104,6 @@ final class CampaignCommand implements Callable<Integer> {
 
   private int printResult(CampaignResult result, Path directory) {
     ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
-    return VerdictExitCode.of(result.verdict());
+    return answerOptions.decideRecentExitCode(result, Instant.now());
   }
 }

@@ -12,6 +12,7 @@ import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
+import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.coordinator.fleet.FleetOptions;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
@@ -64,7 +65,8 @@ final class DemoCommand implements Callable<Integer> {
             spec.commandLine().getErr()::println);
     CampaignResult result =
         new CampaignRun(loadCampaign(), options, CampaignLimits.NONE)
-            .runCampaign(/* resume= */ false);
+            .runCampaign(
+                new CampaignRequest(/* campaignId= */ null, /* resume= */ false, List.of()));
     ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
     return VerdictExitCode.of(result.verdict());
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignCopy;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.campaign.StaleCopyCheck;
 import org.lossmeter.coordinator.campaign.UnpublishedCampaign;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
@@ -33,6 +35,7 @@ import org.lossmeter.report.Verification;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.Answer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -72,6 +75,8 @@ final class ReportCommand implements Callable<Integer> {
       description = "The target for the 95%% bound on the share of failovers that lose writes.")
   String bound;
 
+  @Mixin AnswerOptionsMixin answerOptions;
+
   @Override
   public Integer call() throws IOException {
     double targetBound = parseBound();
@@ -79,6 +84,7 @@ final class ReportCommand implements Callable<Integer> {
       checkOutputDirectory(outputDirectory);
     }
     CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
+    answerOptions.excludedIds.forEach(pool::excludeCampaign);
     List<CampaignCopy> copies = new ArrayList<>();
     List<Path> unpublishedDirectories = new ArrayList<>();
     List<Path> directories = listDirectories();
@@ -104,19 +110,28 @@ final class ReportCommand implements Callable<Integer> {
       if (copies.isEmpty()) {
         throw CampaignFiles.createMissingFileException(directory);
       }
+      Optional<String> campaignId =
+          CampaignIdentity.readFrom(directory).map(CampaignIdentity::campaignId);
+      if (campaignId.filter(answerOptions.excludedIds::contains).isPresent()) {
+        continue;
+      }
       System.err.println(
           directory
               + " has no campaign.json yet, so every trial is pending; wait for its campaign, or continue it with --resume.");
       pool.markAllTrialsPending();
     }
     for (CampaignCopy copy : copies) {
-      List<String> problems = BackupCheck.listProblems(directories, copy.result().trials());
+      List<String> problems = StaleCopyCheck.listProblems(directories, copy.result().trials());
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(copy.directory(), problems);
       }
       pool.addCampaign(copy.directory(), copy.resolvePendingTrials(copies));
     }
     CampaignReport report = pool.buildReport(targetBound);
+    List<String> omittedFollowUps = StaleCopyCheck.listOmittedFollowUps(report.result());
+    if (!omittedFollowUps.isEmpty()) {
+      return VerifyCommand.reportProblems(directories.get(0), omittedFollowUps);
+    }
     StandardOutput.printText(format.renderReport(report));
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
@@ -127,7 +142,7 @@ final class ReportCommand implements Callable<Integer> {
       }
       System.err.println("Report: " + outputDirectory.resolve(ReportFormat.HTML.getFileName()));
     }
-    return VerdictExitCode.of(report.result().verdict());
+    return answerOptions.decideExitCode(report.result());
   }
 
   /** Omits a file system's {@code lost+found}, which a glob over its root directory matches. */

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.campaign.StaleCopyCheck;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
 import org.lossmeter.result.TrialSummary;
@@ -31,7 +31,8 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
     List<String> problems = new ArrayList<>(snapshot.problems());
-    problems.addAll(BackupCheck.listProblems(List.of(directory), snapshot.result().trials()));
+    problems.addAll(StaleCopyCheck.listProblems(List.of(directory), snapshot.result().trials()));
+    problems.addAll(StaleCopyCheck.listOmittedFollowUps(snapshot.result()));
     if (!problems.isEmpty()) {
       return VerifyCommand.reportProblems(directory, problems);
     }

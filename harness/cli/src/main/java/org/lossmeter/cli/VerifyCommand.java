@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.coordinator.campaign.BackupCheck;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
+import org.lossmeter.coordinator.campaign.StaleCopyCheck;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.PooledReportCheck;
 import org.lossmeter.report.Verification;
@@ -80,7 +80,7 @@ final class VerifyCommand implements Callable<Integer> {
                 listed.problems(),
                 snapshot.problems(),
                 snapshot.omissions(),
-                BackupCheck.listProblems(List.of(directory), snapshot.result().trials()))
+                StaleCopyCheck.listProblems(List.of(directory), snapshot.result().trials()))
             .flatMap(List::stream)
             .toList(),
         listed.corrections(),

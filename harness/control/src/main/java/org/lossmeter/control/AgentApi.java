@@ -77,11 +77,16 @@ public interface AgentApi {
   CompletableFuture<List<String>> retainData(
       long generation, String attemptId, Set<String> processes);
 
-  /** Durably merges {@code manifest} into the agent's copy for its campaign. */
+  /**
+   * Durably merges {@code manifest} into the agent's copy for its campaign. A sealed one makes the
+   * agent delete the collected attempts of all but its latest sealed campaigns.
+   */
   CompletableFuture<Void> storeCampaignManifest(long generation, CampaignManifest manifest);
 
-  /** Returns the manifests of the campaigns with {@code planDigest}. */
-  CompletableFuture<List<CampaignManifest>> listCampaignManifests(String planDigest);
+  CompletableFuture<List<CampaignManifest.Version>> listCampaigns();
+
+  /** Returns the manifests of those of {@code campaignIds} that this agent knows. */
+  CompletableFuture<List<CampaignManifest>> listCampaignManifests(List<String> campaignIds);
 
   /** Returns the stopped attempts, newest first. */
   CompletableFuture<List<KeptData>> listKeptData();

@@ -1,7 +1,9 @@
 package org.lossmeter.control;
 
-import java.time.Duration;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,54 +11,50 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.result.CampaignSeal;
+import org.lossmeter.result.Fingerprint;
 
 /**
  * What every agent of a campaign stores about it, whether or not it runs one of its attempts. It
- * outlasts the attempts and the coordinator's disk.
+ * outlasts the attempts and the coordinator's disk. Of one that 0.3.0 wrote, only the findings and
+ * {@code collectedAttemptIds} still have an effect.
  *
  * @param labels the campaign's identity, as its attempts carry it
- * @param outputDirectory a path on the coordinator's machine; no agent opens it
- * @param deadlineMillis the epoch time of the run's {@code --deadline}, if it has one
- * @param generation that of the coordinator that set {@code status}
+ * @param generation that of the coordinator that wrote it
  * @param sequenceNumber orders the manifests of one generation
+ * @param seals those of the campaign and its follow-ups, in order
+ * @param open whether the campaign, or its latest follow-up, has no seal
  * @param findings by attempt ID, what a rebuilt campaign must not omit
+ * @param fingerprints by {@link Finding#fingerprintDigest}
  * @param openAttempts the attempts that may have started, and that no coordinator has seen end
+ * @param uncountedAttemptIds the attempts that ended without counts, for which a returning machine
+ *     may still hold a recording
+ * @param collectedAttemptIds after a seal, the attempts that the agents keep only for a rebuild
  * @param unlistedAgents the agents that have not listed their attempts since a rebuild, and may
  *     hold one that {@code openAttempts} omits
- * @param collectedAttemptIds with {@link Status#DEADLINE_REACHED}, the attempts that the agents
- *     keep only for a rebuild
+ * @param historyMissing whether the campaign has no inventory, and was resumed from a directory
+ *     that may be a backup
  * @param inventory in the coordinator's copies, the agents of all of the campaign's runs
- * @param intactCampaignIds the earlier campaigns whose disks this run found intact at its end
  */
+@RecordBuilder
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record CampaignManifest(
     String campaignId,
     String planDigest,
     Map<String, String> labels,
-    String outputDirectory,
-    @Nullable Long deadlineMillis,
     long generation,
     long sequenceNumber,
-    Status status,
+    List<CampaignSeal> seals,
+    boolean open,
     Map<String, Finding> findings,
+    Map<String, Fingerprint> fingerprints,
     List<OpenAttempt> openAttempts,
-    List<Endpoint> unlistedAgents,
+    List<String> uncountedAttemptIds,
     List<String> collectedAttemptIds,
-    List<Endpoint> inventory,
-    List<String> intactCampaignIds) {
-
-  /** Bounds the agents' disk usage, and expires before a weekly job reuses a directory's name. */
-  private static final Duration FINDING_RETENTION = Duration.ofDays(5);
-
-  /** Within one generation, the status only advances. */
-  public enum Status {
-    /** The campaign runs, or was interrupted. */
-    OPEN,
-
-    /** Its deadline left trials queued. It can be rebuilt until a later campaign supersedes it. */
-    DEADLINE_REACHED,
-    /** The agents' copies are not needed. */
-    ENDED
-  }
+    List<Endpoint> unlistedAgents,
+    boolean historyMissing,
+    List<Endpoint> inventory)
+    implements CampaignManifestBuilder.With {
 
   /** What an attempt has shown against zero loss, in ascending order. */
   public enum Severity {
@@ -71,8 +69,14 @@ public record CampaignManifest(
    *
    * @param lostCount the attempt's lower loss bound
    * @param revision grows with the evidence, which can also withdraw a running attempt's finding
+   * @param fingerprintDigest identifies the system that lacks an ack; null for any other finding
    */
-  public record Finding(String trialId, Severity severity, long lostCount, long revision) {
+  public record Finding(
+      String trialId,
+      Severity severity,
+      long lostCount,
+      long revision,
+      @Nullable String fingerprintDigest) {
     /** The revision of a recording that the attempt's controller committed. */
     public static final long FINAL_REVISION = Long.MAX_VALUE;
 
@@ -84,7 +88,15 @@ public record CampaignManifest(
           trialId,
           Collections.max(List.of(severity, other.severity)),
           Math.max(lostCount, other.lostCount),
-          revision);
+          revision,
+          other.fingerprintDigest != null ? other.fingerprintDigest : fingerprintDigest);
+    }
+
+    /** Returns whether this shows more than {@code other}, which is null if nothing was found. */
+    public boolean exceedsFinding(@Nullable Finding other) {
+      return other == null
+          ? severity != Severity.NONE
+          : severity.compareTo(other.severity) > 0 || lostCount > other.lostCount;
     }
   }
 
@@ -96,98 +108,67 @@ public record CampaignManifest(
   public record OpenAttempt(
       String attemptId, String trialId, int number, Map<String, String> ledgerPlacement) {}
 
+  /** Stands for a manifest in an agent's listing, which covers every campaign that it has known. */
+  public record Version(
+      String campaignId, long generation, long sequenceNumber, boolean open, boolean hasLoss) {
+    public static final Comparator<Version> ORDER =
+        Comparator.comparingLong(Version::generation).thenComparingLong(Version::sequenceNumber);
+  }
+
   public CampaignManifest {
     findings = Map.copyOf(findings);
-    collectedAttemptIds = List.copyOf(Objects.requireNonNullElse(collectedAttemptIds, List.of()));
+    fingerprints = Map.copyOf(Objects.requireNonNullElse(fingerprints, Map.of()));
+    seals = List.copyOf(Objects.requireNonNullElse(seals, List.of()));
     openAttempts = List.copyOf(openAttempts);
-    inventory = List.copyOf(Objects.requireNonNullElse(inventory, List.of()));
-    intactCampaignIds = List.copyOf(Objects.requireNonNullElse(intactCampaignIds, List.of()));
+    uncountedAttemptIds = List.copyOf(Objects.requireNonNullElse(uncountedAttemptIds, List.of()));
+    collectedAttemptIds = List.copyOf(Objects.requireNonNullElse(collectedAttemptIds, List.of()));
     unlistedAgents = List.copyOf(Objects.requireNonNullElse(unlistedAgents, List.of()));
+    inventory = List.copyOf(Objects.requireNonNullElse(inventory, List.of()));
   }
 
-  public CampaignManifest markEnded() {
-    return new CampaignManifest(
-        campaignId,
-        planDigest,
-        labels,
-        outputDirectory,
-        deadlineMillis,
-        generation,
-        sequenceNumber + 1,
-        Status.ENDED,
-        findings,
-        openAttempts,
-        unlistedAgents,
-        List.of(),
-        inventory,
-        intactCampaignIds);
+  /** Returns the manifest of a campaign that has started no attempt. Every other one is newer. */
+  public static CampaignManifest createInitial(
+      String campaignId, String planDigest, Map<String, String> labels) {
+    return CampaignManifestBuilder.builder()
+        .campaignId(campaignId)
+        .planDigest(planDigest)
+        .labels(labels)
+        .open(true)
+        .findings(Map.of())
+        .openAttempts(List.of())
+        .build();
   }
 
-  /**
-   * Returns the agents' copy. With the inventory, their listings would be quadratic in its size.
-   */
-  public CampaignManifest withoutInventory() {
-    return new CampaignManifest(
+  public Version toVersion() {
+    return new Version(
         campaignId,
-        planDigest,
-        labels,
-        outputDirectory,
-        deadlineMillis,
         generation,
         sequenceNumber,
-        status,
-        findings,
-        openAttempts,
-        unlistedAgents,
-        collectedAttemptIds,
-        List.of(),
-        intactCampaignIds);
+        open,
+        findings.values().stream().anyMatch(finding -> finding.fingerprintDigest() != null));
   }
 
   public boolean isNewerThan(CampaignManifest other) {
-    return generation == other.generation
-        ? sequenceNumber > other.sequenceNumber
-        : generation > other.generation;
+    return Version.ORDER.compare(toVersion(), other.toVersion()) > 0;
   }
 
-  /**
-   * Returns whether the end of {@code later} allows the deletion of this campaign's attempts. One
-   * disk may have held both directories, so a campaign at another path remains for {@link
-   * #FINDING_RETENTION} unless it has no findings and an intact disk. A generation is its
-   * coordinator's start in epoch milliseconds.
-   */
-  public boolean isSupersededBy(CampaignManifest later) {
-    return status == Status.DEADLINE_REACHED
-        && later.isNewerThan(this)
-        && ((findings.isEmpty() && later.intactCampaignIds.contains(campaignId))
-            || outputDirectory.equals(later.outputDirectory)
-            || isExpiredAt(later.generation));
-  }
-
-  public boolean isExpiredAt(long laterGeneration) {
-    return laterGeneration - generation > FINDING_RETENTION.toMillis();
-  }
-
-  /** Returns the later of two copies, with the findings of both. */
+  /** Returns the later of two copies, with the findings and the seals of both. */
   public CampaignManifest mergeWith(CampaignManifest other) {
     CampaignManifest latest = other.isNewerThan(this) ? other : this;
-    Map<String, Finding> merged = new HashMap<>(findings);
-    other.findings.forEach(
-        (attemptId, finding) -> merged.merge(attemptId, finding, Finding::mergeWith));
-    return new CampaignManifest(
-        campaignId,
-        planDigest,
-        labels,
-        latest.outputDirectory,
-        latest.deadlineMillis,
-        latest.generation,
-        latest.sequenceNumber,
-        latest.status,
-        merged,
-        latest.openAttempts,
-        latest.unlistedAgents,
-        latest.collectedAttemptIds,
-        Stream.concat(inventory.stream(), other.inventory.stream()).distinct().toList(),
-        latest.intactCampaignIds);
+    CampaignManifest earlier = other.isNewerThan(this) ? this : other;
+    Map<String, Finding> mergedFindings = new HashMap<>(earlier.findings);
+    latest.findings.forEach(
+        (attemptId, finding) -> mergedFindings.merge(attemptId, finding, Finding::mergeWith));
+    Map<String, Fingerprint> mergedFingerprints = new HashMap<>(fingerprints);
+    mergedFingerprints.putAll(other.fingerprints);
+    boolean missedSeal = earlier.seals.size() > latest.seals.size();
+    return latest
+        .with()
+        .seals(missedSeal ? earlier.seals : latest.seals)
+        .open(latest.open || missedSeal)
+        .findings(mergedFindings)
+        .fingerprints(mergedFingerprints)
+        .inventory(Stream.concat(inventory.stream(), other.inventory.stream()).distinct().toList())
+        .build();
   }
 }

@@ -23,11 +23,15 @@ public final class CampaignManifestStore {
     directory = dataDirectory.resolve("campaigns");
   }
 
+  /** Refuses a manifest whose ID belongs to a campaign with another plan. */
   public synchronized void mergeManifest(CampaignManifest manifest) throws IOException {
     Path file = resolveFile(manifest.campaignId());
+    CampaignManifest stored = readManifest(file).orElse(manifest);
+    if (!stored.planDigest().equals(manifest.planDigest())) {
+      throw new IOException("campaign " + manifest.campaignId() + " exists with other settings");
+    }
     DurableFiles.syncParent(Files.createDirectories(directory));
-    DurableFiles.replace(
-        file, Json.toBytes(readManifest(file).map(manifest::mergeWith).orElse(manifest)));
+    DurableFiles.replace(file, Json.toBytes(manifest.mergeWith(stored)));
   }
 
   public synchronized Optional<CampaignManifest> findManifest(String campaignId)
@@ -35,13 +39,7 @@ public final class CampaignManifestStore {
     return readManifest(resolveFile(campaignId));
   }
 
-  public List<CampaignManifest> listManifests(String planDigest) throws IOException {
-    return listAllManifests().stream()
-        .filter(manifest -> manifest.planDigest().equals(planDigest))
-        .toList();
-  }
-
-  public synchronized List<CampaignManifest> listAllManifests() throws IOException {
+  public synchronized List<CampaignManifest> listManifests() throws IOException {
     List<CampaignManifest> manifests = new ArrayList<>();
     for (String name : FileTransfer.listNames(directory)) {
       if (name.endsWith(SUFFIX)) {

@@ -6,23 +6,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.common.BuildInfo;
-import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.control.AttemptListing;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptContext;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.campaign.CampaignContext;
 import org.lossmeter.coordinator.campaign.CampaignEstimate;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
+import org.lossmeter.coordinator.campaign.CampaignLookup;
 import org.lossmeter.coordinator.campaign.CampaignPlan;
+import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.coordinator.campaign.CampaignScheduler;
 import org.lossmeter.coordinator.campaign.OutputLock;
-import org.lossmeter.coordinator.campaign.UnfinishedCampaigns;
 import org.lossmeter.coordinator.fleet.ClaimCheck;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
@@ -70,57 +70,59 @@ public final class CampaignRun {
   }
 
   /**
-   * Blocks until the campaign ends. With {@code resume}, continues the campaign in the output
-   * directory, or else the one on the agents, or else starts a new one.
+   * Blocks until the campaign ends.
    *
    * @throws UsageException if the campaign is refused
    */
-  public CampaignResult runCampaign(boolean resume) throws IOException, InterruptedException {
+  public CampaignResult runCampaign(CampaignRequest request)
+      throws IOException, InterruptedException {
     String planDigest = plan.computeDigest();
     Preflight.checkSettings(plan.listRowSettings(), options.fleet());
-    checkOutputDirectory(resume, planDigest);
+    checkOutputDirectory(request, planDigest);
     OutputLock lock = OutputLock.acquire(directory);
     try (lock) {
-      CampaignIdentity fresh = CampaignIdentity.generate(planDigest, settings.chooseSeed());
-      Optional<CampaignIdentity> saved = CampaignIdentity.readFrom(directory);
-      if (saved.isEmpty() && options.fleet().isLocal()) {
+      CampaignIdentity fresh =
+          request.campaignId() == null
+              ? CampaignIdentity.generate(planDigest, settings.chooseSeed())
+              : CampaignIdentity.create(request.campaignId(), planDigest, settings.chooseSeed());
+      Optional<CampaignIdentity> known = CampaignIdentity.readFrom(directory);
+      CampaignManifest initialManifest = null;
+      if (known.isEmpty() && options.fleet().isLocal()) {
+        initialManifest = CampaignLookup.createLocalCampaign(fresh);
         // Precedes the agent's files, so that the directory is resumable whenever it is not empty.
         fresh.writeTo(directory);
       }
       try (Fleet fleet = options.openFleet()) {
         // A failed listing makes its machine unavailable for some seconds.
         List<MachineLoad> machines = fleet.listAvailableMachines();
-        Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(fleet);
-        Collection<StoredAttempt> stored = StoredAttempt.mergeListings(listings).values();
-        CampaignIdentity identity =
-            saved.isPresent() || !resume
-                ? saved.orElse(fresh)
-                : UnfinishedCampaigns.selectCampaign(
-                        fleet,
-                        listings,
-                        planDigest,
-                        directory,
-                        lock.hasCreatedDirectory(),
-                        options.log())
-                    .orElse(fresh);
+        Collection<StoredAttempt> stored = StoredAttempt.listAttempts(fleet).values();
+        if (known.isEmpty() && !fleet.isLocal() && request.campaignId() != null) {
+          known = CampaignLookup.findCampaign(fleet, fresh, stored);
+        }
+        CampaignIdentity identity = known.orElse(fresh);
         StoredAttempt.requireInactive(
             stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));
         ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
-        if (identity.equals(fresh)) {
-          Preflight.checkMachines(plan.listRowSettings(), machines, options.log());
-          plan.listRowSettings().forEach(fleet.getClusterOwners()::requireOwner);
+        if (known.isPresent()) {
           options
               .log()
               .accept(
-                  "Starting campaign "
-                      + identity.campaignId()
-                      + " with seed "
-                      + identity.seed()
-                      + ".");
+                  "Resuming the campaign %s of %s."
+                      .formatted(identity.campaignId(), identity.startedAt()));
         } else {
-          options.log().accept("Resuming the campaign of " + identity.startedAt() + ".");
+          Preflight.checkMachines(plan.listRowSettings(), machines, options.log());
+          plan.listRowSettings().forEach(fleet.getClusterOwners()::requireOwner);
+          if (!fleet.isLocal()) {
+            initialManifest =
+                CampaignLookup.createRemoteCampaign(fleet, fresh, request.campaignId() != null);
+          }
+          options
+              .log()
+              .accept(
+                  "Starting campaign %s with seed %s."
+                      .formatted(identity.campaignId(), identity.seed()));
         }
-        return scheduleTrials(fleet, identity);
+        return scheduleTrials(fleet, identity, initialManifest, request.excludedIds());
       }
     } catch (IOException | UncheckedIOException e) {
       options
@@ -133,7 +135,11 @@ public final class CampaignRun {
     }
   }
 
-  private CampaignResult scheduleTrials(Fleet fleet, CampaignIdentity identity)
+  private CampaignResult scheduleTrials(
+      Fleet fleet,
+      CampaignIdentity identity,
+      @Nullable CampaignManifest initialManifest,
+      List<String> excludedIds)
       throws IOException, InterruptedException {
     identity.writeTo(directory);
     fleet.claimAgents(identity.campaignId());
@@ -141,6 +147,8 @@ public final class CampaignRun {
         new CampaignContext(
             directory,
             identity,
+            initialManifest,
+            excludedIds,
             options.fleet().createAttemptLabels(),
             new AttemptContext(
                 fleet,
@@ -153,14 +161,19 @@ public final class CampaignRun {
         .runTrials();
   }
 
-  private void checkOutputDirectory(boolean resume, String planDigest) throws IOException {
+  private void checkOutputDirectory(CampaignRequest request, String planDigest) throws IOException {
     OutputLock.requireUnlocked(directory);
     Optional<CampaignIdentity> identity = CampaignIdentity.readFrom(directory);
-    if (!resume) {
+    if (!request.mayContinue()) {
       OutputLock.requireEmpty(
           directory, "choose another --output, or continue its campaign with --resume");
     } else if (identity.isEmpty()) {
       OutputLock.requireEmpty(directory, "it holds no campaign to resume");
+    } else if (request.campaignId() != null
+        && !request.campaignId().equals(identity.get().campaignId())) {
+      throw new UsageException(
+          "%s holds campaign %s, but --id is %s; choose another --output"
+              .formatted(directory, identity.get().campaignId(), request.campaignId()));
     } else if (!identity.get().planDigest().equals(planDigest)) {
       throw new UsageException(
           "cannot resume %s: it was started with %s".formatted(directory, describeOtherPlan()));

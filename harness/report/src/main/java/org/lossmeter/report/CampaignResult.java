@@ -88,7 +88,8 @@ public record CampaignResult(
       Map<String, JsonNode> settings,
       List<TrialSummary> trials,
       double targetBound) {
-    return of(campaigns, findScope(campaigns, trials), settings, trials, targetBound);
+    return of(
+        campaigns, CampaignScopes.findScope(campaigns, trials), settings, trials, targetBound);
   }
 
   private static CampaignResult of(
@@ -130,17 +131,6 @@ public record CampaignResult(
                     BinaryOperator.maxBy(Comparator.<ControlProof>naturalOrder()))),
         settings,
         trials);
-  }
-
-  /** A campaign with a pending trial is not sealed. */
-  private static CampaignScope findScope(List<CampaignInfo> campaigns, List<TrialSummary> trials) {
-    return CampaignScope.of(
-        campaigns.stream().map(CampaignInfo::campaignId).toList(),
-        trials.stream()
-            .filter(TrialSummary::pending)
-            .map(TrialSummary::campaignId)
-            .distinct()
-            .toList());
   }
 
   private static CampaignInput createInput(

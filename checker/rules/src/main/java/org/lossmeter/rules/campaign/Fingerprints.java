@@ -55,6 +55,12 @@ public final class Fingerprints {
     return ofAttempt(trial, parseSettings(settings), attempt);
   }
 
+  /** Returns the fingerprint of an attempt whose servers are not known yet. */
+  public static Fingerprint ofPlan(TrialSummary trial, JsonNode settings) {
+    return createFingerprint(
+        trial.profile(), trial.buildVersion(), parseSettings(settings), null, List.of());
+  }
+
   static Fingerprint ofAttempt(
       TrialSummary trial, Fingerprint.Planned planned, AttemptSummary attempt) {
     return createFingerprint(

@@ -159,11 +159,8 @@ public final class Attempt {
           network.restoreAddress(address);
         }
         getDeployment().startProcesses();
-      } else if (clusterLock != null && context.options().resumeAttempts()) {
-        suspendAttempt();
-        postponeCleanup();
       } else {
-        stopAttempt(false);
+        stopUnattendedAttempt();
       }
     }
   }
@@ -455,6 +452,16 @@ public final class Attempt {
         : null;
   }
 
+  /** While an agent of an inventory was down or paused, its cluster may have got another owner. */
+  private void stopUnattendedAttempt() throws IOException {
+    if (clusterLock != null && context.options().resumeAttempts()) {
+      suspendAttempt();
+      postponeCleanup();
+    } else {
+      stopAttempt(false);
+    }
+  }
+
   private void postponeCleanup() {
     if (!cleanupPending) {
       cleanupPending = true;
@@ -475,7 +482,7 @@ public final class Attempt {
   private synchronized void checkContactTimeout() throws IOException {
     long remainingNanos = contactDeadlineNanos - System.nanoTime();
     if (state.active() && remainingNanos <= 0) {
-      stopAttempt(false);
+      stopUnattendedAttempt();
     } else if (state.active()) {
       BlockingTasks.scheduleTask(
           "checking the contact timeout of " + attemptId,

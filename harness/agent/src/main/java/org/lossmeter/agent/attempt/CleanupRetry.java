@@ -16,9 +16,9 @@ import org.lossmeter.settings.Role;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the {@code cleanup_hook} of a stopped attempt that no longer holds its {@link ClusterLock}.
- * An operator may have named another owner while this agent was down, so it waits while a node
- * shows that lossmeter is using it.
+ * Runs the {@code cleanup_hook} of a stopped attempt that no coordinator attends to. An operator
+ * may have named another owner while this agent was away, so it waits while a node shows that
+ * lossmeter is using it.
  */
 record CleanupRetry(Attempt attempt, AttemptPlan plan, AgentContext context) {
   private static final Duration FIRST_DELAY = Duration.ofMillis(500);

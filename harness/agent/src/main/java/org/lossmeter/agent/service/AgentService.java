@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,9 @@ import org.lossmeter.settings.TrialSettings;
 /** Checks the coordinator's generation and routes each operation to its attempt. */
 public final class AgentService implements AgentApi {
   private static final int MAX_PORT_COUNT = 4096;
+
+  /** A week of nightly campaigns can be rebuilt. */
+  private static final int RETAINED_CAMPAIGN_COUNT = 7;
 
   private final AgentOptions options;
   private final AttemptRegistry attempts;
@@ -217,15 +222,28 @@ public final class AgentService implements AgentApi {
         () -> {
           checkGeneration(generation);
           campaignManifests.mergeManifest(manifest);
-          if (manifest.status() != CampaignManifest.Status.OPEN) {
-            endEarlierCampaigns(manifest);
+          if (!manifest.open()) {
+            evictSealedCampaigns();
           }
         });
   }
 
   @Override
-  public CompletableFuture<List<CampaignManifest>> listCampaignManifests(String planDigest) {
-    return callAsync(() -> campaignManifests.listManifests(planDigest));
+  public CompletableFuture<List<CampaignManifest.Version>> listCampaigns() {
+    return callAsync(
+        () -> campaignManifests.listManifests().stream().map(CampaignManifest::toVersion).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<CampaignManifest>> listCampaignManifests(List<String> campaignIds) {
+    return callAsync(
+        () -> {
+          List<CampaignManifest> manifests = new ArrayList<>();
+          for (String campaignId : campaignIds) {
+            campaignManifests.findManifest(campaignId).ifPresent(manifests::add);
+          }
+          return manifests;
+        });
   }
 
   @Override
@@ -413,15 +431,18 @@ public final class AgentService implements AgentApi {
                 new IOException("the local configuration has no cluster \"" + clusterName + "\""));
   }
 
-  /** Deletes the copies of the campaigns that {@code latest} supersedes. */
-  private void endEarlierCampaigns(CampaignManifest latest) throws IOException {
-    for (CampaignManifest manifest : campaignManifests.listAllManifests()) {
-      if (manifest.isSupersededBy(latest)) {
-        campaignManifests.mergeManifest(manifest.markEnded());
-        for (String attemptId : manifest.collectedAttemptIds()) {
-          attempts.deleteAttempt(attemptId);
-        }
-      }
+  /** Their manifests stay, and with them their IDs, seals and findings. */
+  private void evictSealedCampaigns() throws IOException {
+    List<String> evictedIds =
+        campaignManifests.listManifests().stream()
+            .filter(manifest -> !manifest.open() && !manifest.collectedAttemptIds().isEmpty())
+            .sorted(Comparator.comparingLong(CampaignManifest::generation).reversed())
+            .skip(RETAINED_CAMPAIGN_COUNT)
+            .flatMap(manifest -> manifest.collectedAttemptIds().stream())
+            .filter(attemptId -> attempts.findAttempt(attemptId).isPresent())
+            .toList();
+    for (String attemptId : evictedIds) {
+      attempts.deleteAttempt(attemptId);
     }
   }
 

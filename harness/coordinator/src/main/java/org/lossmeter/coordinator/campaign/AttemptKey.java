@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.report.campaign.AutoRate;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.settings.AttemptPlan;
 
 /**
  * An attempt's position in its campaign. A coordinator that lost its disk can repeat a {@code
@@ -28,6 +31,8 @@ record AttemptKey(String trialId, int number, String attemptId) {
 
   private static final String TRIAL_LABEL = "trial";
   private static final String NUMBER_LABEL = "attempt";
+  private static final String PROFILE_LABEL = "profile";
+  private static final String EXPECTATION_LABEL = "expectation";
 
   /** Marks an attempt that ran without an inventory, whose agent had a loopback address. */
   static final String LOCAL_AGENT_LABEL = "local_agent";
@@ -47,6 +52,21 @@ record AttemptKey(String trialId, int number, String attemptId) {
     return info.labels().get(TRIAL_LABEL);
   }
 
+  /** Returns whether {@code labels} are those of a campaign's attempt that should lose nothing. */
+  static boolean isUnderTest(Map<String, String> labels) {
+    return formatExpectation(Expectation.ZERO_LOSS).equals(labels.get(EXPECTATION_LABEL));
+  }
+
+  /** Returns the trial of an attempt under test, which may belong to any campaign. */
+  static CampaignTrial parseTrial(AttemptPlan plan) {
+    return new CampaignTrial(
+        Objects.requireNonNull(plan.labels().get(TRIAL_LABEL)),
+        Objects.requireNonNull(plan.labels().get(PROFILE_LABEL)),
+        Expectation.ZERO_LOSS,
+        plan.settings(),
+        /* autoRateLimit= */ null);
+  }
+
   /** Returns the directories under {@code trials/}, including linked ones, sorted. */
   static List<Path> listDirectories(Path campaignDirectory) throws IOException {
     Path trialsDirectory = campaignDirectory.resolve(TRIALS_DIRECTORY_NAME);
@@ -64,7 +84,8 @@ record AttemptKey(String trialId, int number, String attemptId) {
   static Map<String, String> createLabels(
       CampaignIdentity identity, CampaignTrial trial, int number) {
     Map<String, String> labels = new HashMap<>(identity.toLabels());
-    labels.put("profile", trial.profile());
+    labels.put(PROFILE_LABEL, trial.profile());
+    labels.put(EXPECTATION_LABEL, formatExpectation(trial.expectation()));
     labels.put(TRIAL_LABEL, trial.id());
     labels.put(NUMBER_LABEL, Integer.toString(number));
     if (trial.autoRateLimit() != null) {
@@ -77,6 +98,10 @@ record AttemptKey(String trialId, int number, String attemptId) {
     return campaignDirectory
         .resolve(TRIALS_DIRECTORY_NAME)
         .resolve(trialId + "-attempt-" + number + "-" + attemptId.substring(0, 8));
+  }
+
+  private static String formatExpectation(Expectation expectation) {
+    return expectation.name().toLowerCase(Locale.ROOT);
   }
 
   private static void requireLinkTarget(Path path) {

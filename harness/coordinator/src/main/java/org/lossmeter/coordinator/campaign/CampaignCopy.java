@@ -110,6 +110,7 @@ public record CampaignCopy(
     return !running
         && (generation == 0 || (other.ended && other.generation >= generation))
         && !other.directory.equals(directory)
-        && other.result.campaigns().equals(result.campaigns());
+        && TrialSummary.listCampaignIds(other.result.trials())
+            .equals(TrialSummary.listCampaignIds(result.trials()));
   }
 }

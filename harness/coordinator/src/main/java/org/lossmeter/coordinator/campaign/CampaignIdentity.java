@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -19,17 +20,18 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
  */
 public record CampaignIdentity(String campaignId, String startedAt, String planDigest, long seed) {
   static final String FILE_NAME = "identity.json";
-  private static final String ID_LABEL = "campaign_id";
+  private static final String ID_LABEL = StoredAttempt.CAMPAIGN_ID_LABEL;
   private static final String STARTED_AT_LABEL = "campaign_started_at";
   private static final String PLAN_LABEL = "campaign_plan";
   private static final String SEED_LABEL = "campaign_seed";
 
   public static CampaignIdentity generate(String planDigest, long seed) {
+    return create(AttemptPlans.generateId(), planDigest, seed);
+  }
+
+  public static CampaignIdentity create(String campaignId, String planDigest, long seed) {
     return new CampaignIdentity(
-        AttemptPlans.generateId(),
-        Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
-        planDigest,
-        seed);
+        campaignId, Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(), planDigest, seed);
   }
 
   public static Optional<CampaignIdentity> readFrom(Path campaignDirectory) throws IOException {
@@ -41,7 +43,21 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   }
 
   public boolean ownsAttempt(StoredAttempt attempt) {
-    return equals(parseLabels(attempt.plan().labels()));
+    return matchesLabels(attempt.plan().labels());
+  }
+
+  /** Ignores the start and the seed, which differ if two coordinators each created the campaign. */
+  boolean matchesLabels(Map<String, String> labels) {
+    return campaignId.equals(labels.get(ID_LABEL)) && planDigest.equals(labels.get(PLAN_LABEL));
+  }
+
+  /** Returns false for an ID in the form of a generated one, which no user need have chosen. */
+  boolean hasChosenId() {
+    return !campaignId.matches("[0-9a-f]{16}");
+  }
+
+  CampaignManifest createManifest() {
+    return CampaignManifest.createInitial(campaignId, planDigest, toLabels());
   }
 
   Map<String, String> toLabels() {

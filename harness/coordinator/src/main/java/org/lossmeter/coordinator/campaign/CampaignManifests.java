@@ -1,106 +1,96 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.CampaignManifest;
-import org.lossmeter.control.CampaignManifestStore;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignSeal;
 
 /**
  * Keeps the copies of one campaign's manifest current: those of the agents, the output directory
- * and the {@link StateDirectory}. A campaign without an inventory has only the last, once it has a
- * finding. Confined to the scheduler's thread.
+ * and the {@link StateDirectory}. Confined to the scheduler's thread.
  */
 final class CampaignManifests {
-  static final String FILE_NAME = "marker.json";
-  private static final Duration REPLY_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
+  static final String FILE_NAME = "manifest.json";
 
-  /** Bounds the size of a manifest, which every agent receives after each new finding. */
-  private static final int MAX_FINDING_COUNT = 1_000;
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
 
   private final CampaignContext context;
   private final TrialQueue queue;
-  private final @Nullable Long deadlineMillis;
-  private final Path stateDirectory = StateDirectory.findPath();
   private final Map<AttemptKey, CampaignManifest.OpenAttempt> openAttempts =
       new TreeMap<>(AttemptKey.ORDER);
   private final Set<Endpoint> currentAgents = new HashSet<>();
-  private @Nullable CampaignManifest lastManifest;
-  private List<String> collectedAttemptIds = List.of();
-  private long sequenceNumber;
+  private CampaignManifest manifest;
+  private boolean published;
   private boolean stateFailureLogged;
 
-  CampaignManifests(CampaignContext context, TrialQueue queue, @Nullable Duration deadline) {
+  CampaignManifests(CampaignContext context, TrialQueue queue) {
     this.context = context;
     this.queue = queue;
-    this.deadlineMillis = deadline == null ? null : Instant.now().plus(deadline).toEpochMilli();
-  }
-
-  /** Returns the merged copies of the reachable agents, by campaign ID. */
-  static Map<String, CampaignManifest> listManifests(Fleet fleet, String planDigest) {
-    // Every agent lists every earlier night, so no reply is retained after its merge.
-    Map<String, CampaignManifest> merged = new ConcurrentHashMap<>();
-    Consumer<CampaignManifest> mergeCopy =
-        manifest -> merged.merge(manifest.campaignId(), manifest, CampaignManifest::mergeWith);
-    fleet.callAgents(
-        fleet.listAgents(),
-        REPLY_TIMEOUT,
-        (agent, client) ->
-            client
-                .getApi()
-                .listCampaignManifests(planDigest)
-                .thenAccept(manifests -> manifests.forEach(mergeCopy)));
-    return Map.copyOf(merged);
+    this.manifest = context.identity().createManifest();
   }
 
   /**
-   * Adds what the campaign's earlier coordinators knew to the known findings, and returns the
-   * merged copies of the marker.
+   * Merges what the campaign's earlier coordinators knew. Their list of attempts is complete only
+   * if the state directory has the latest copy: a coordinator writes that one first, whereas an
+   * agent's may date from before a partition, and the output directory may be a restored backup.
    */
-  Optional<CampaignManifest> loadManifest() throws IOException {
-    CampaignIdentity identity = context.identity();
-    Optional<CampaignManifest> remote =
-        Optional.ofNullable(
-            listManifests(context.getFleet(), identity.planDigest()).get(identity.campaignId()));
-    Optional<CampaignManifest> merged = mergeCopies(remote, loadLocalCopy());
-    merged.ifPresent(manifest -> manifest.findings().forEach(queue.getFindings()::addFinding));
-    return merged;
+  CampaignManifest loadManifest() throws IOException {
+    Optional<CampaignManifest> local =
+        Optional.ofNullable(context.initialManifest())
+            .or(() -> StateDirectory.findManifest(manifest.campaignId()));
+    manifest = mergeCopies(local).orElse(manifest);
+    queue.getFindings().addManifest(manifest);
+    if (local.filter(copy -> !manifest.isNewerThan(copy)).isPresent()
+        || (isComplete() && !manifest.open())) {
+      queue.setUnlistedAgents(manifest.unlistedAgents());
+    } else if (context.getFleet().isLocal()) {
+      manifest = manifest.withHistoryMissing(true);
+    } else {
+      queue.setUnlistedAgents(context.getFleet().listAgents());
+    }
+    if (manifest.historyMissing()) {
+      context.logLine(
+          "Warning: %s lacks the latest record of this campaign, so its directory may be a backup from before a loss. Its new trials can give a no, but no seal and no yes. For a yes, start a new campaign, and keep XDG_STATE_HOME until it ends."
+              .formatted(StateDirectory.findPath()));
+    }
+    return manifest;
   }
 
-  /**
-   * Returns whether {@code latest} provably lists every attempt. A coordinator writes its own
-   * copies first, whereas an agent's may date from before a partition. The output directory's copy
-   * proves nothing, because that directory may be a restored backup.
-   */
-  boolean hasLocalCopyOf(CampaignManifest latest) throws IOException {
-    // A final manifest's only successor in its generation is the agents' own markEnded.
-    return StateDirectory.findManifest(context.identity().campaignId())
-        .map(local -> local.status() == CampaignManifest.Status.OPEN ? local : local.markEnded())
-        .filter(local -> !latest.isNewerThan(local))
-        .isPresent();
+  /** Adds the findings of the copies that were unreachable so far. */
+  void reloadFindings() throws IOException {
+    mergeCopies(StateDirectory.findManifest(manifest.campaignId()))
+        .ifPresent(queue.getFindings()::addManifest);
   }
 
-  void setCollectedAttemptIds(List<String> attemptIds) {
-    collectedAttemptIds = attemptIds;
+  List<CampaignSeal> listSeals() {
+    return manifest.seals();
+  }
+
+  /** Returns whether a seal states that no trial is left. */
+  boolean isComplete() {
+    return manifest.seals().stream().anyMatch(seal -> seal.remainingTrialCount() == 0);
+  }
+
+  boolean isOpen() {
+    return manifest.open();
   }
 
   /** Lists the attempt in every later manifest, until the queue has its observed result. */
@@ -113,110 +103,138 @@ final class CampaignManifests {
   }
 
   /**
-   * Sends the manifest to each agent that lacks its current version, and returns whether any has
-   * it.
+   * Stores the manifest before the attempts of {@code infos} start, which opens a follow-up after a
+   * seal.
    */
-  boolean publishManifest(CampaignManifest.Status status) throws IOException {
-    openAttempts.keySet().removeIf(queue::hasObservedResult);
-    if (!createManifest(status).equals(lastManifest)) {
-      Map<String, CampaignManifest.Finding> previousFindings =
-          lastManifest == null ? Map.of() : lastManifest.findings();
-      sequenceNumber++;
-      lastManifest = createManifest(status);
-      currentAgents.clear();
-      boolean hasInventory = !context.getFleet().isLocal();
-      if (hasInventory || !lastManifest.findings().equals(previousFindings)) {
-        storeLocalCopy(lastManifest);
-      }
-      if (hasInventory) {
-        JsonFiles.writeDurably(context.directory().resolve(FILE_NAME), lastManifest);
-      }
+  void publishStart(Collection<AttemptInfo> infos) throws IOException {
+    infos.forEach(this::addOpenAttempt);
+    if (!manifest.open()) {
+      context.logLine(
+          "Starting follow-up campaign "
+              + CampaignSeal.formatNextId(manifest.campaignId(), manifest.seals())
+              + ".");
     }
-    Fleet fleet = context.getFleet();
-    if (fleet.isLocal()) {
-      // The local agent's files are part of the output directory.
-      return true;
+    boolean firstStart = queue.listResults().isEmpty() && openAttempts.size() == infos.size();
+    if (firstStart && context.identity().hasChosenId() && !context.getFleet().isLocal()) {
+      CampaignLookup.requireHalfOfAgents(
+          context.getFleet(), context.identity(), currentAgents.size());
     }
-    CampaignManifest manifest = Objects.requireNonNull(lastManifest).withoutInventory();
-    List<Endpoint> recipients =
-        fleet.listAgents().stream().filter(agent -> !currentAgents.contains(agent)).toList();
-    Replies<Void> replies =
-        fleet.callAgents(
-            recipients,
-            STORE_TIMEOUT,
-            (agent, client) ->
-                client.getApi().storeCampaignManifest(fleet.getGeneration(), manifest));
-    currentAgents.addAll(replies.values().keySet());
-    return !currentAgents.isEmpty();
+    publishUpdate(manifest.withOpen(true));
   }
 
-  private Optional<CampaignManifest> loadLocalCopy() throws IOException {
-    return mergeCopies(
-        JsonFiles.readIfExists(context.directory().resolve(FILE_NAME), CampaignManifest.class)
-            .filter(manifest -> manifest.campaignId().equals(context.identity().campaignId())),
-        new CampaignManifestStore(stateDirectory).findManifest(context.identity().campaignId()));
+  /** Sends the manifest to each agent that lacks its current version. */
+  void publishManifest() throws IOException {
+    publishUpdate(manifest);
   }
 
-  private static Optional<CampaignManifest> mergeCopies(
-      Optional<CampaignManifest> first, Optional<CampaignManifest> second) {
-    return Stream.concat(first.stream(), second.stream()).reduce(CampaignManifest::mergeWith);
+  /** Publishes the manifest only if it lacks a finding. */
+  void publishFindings() throws IOException {
+    if (queue.getFindings().exceedsManifest(manifest)) {
+      publishManifest();
+    }
   }
 
   /**
-   * Without an inventory, the manifest only adds findings: it supersedes no other, and allows no
-   * rebuild.
+   * Seals what the campaign has gained since its last seal, unless an attempt may be missing.
+   *
+   * @param collectedAttemptIds the attempts that the agents may delete
    */
-  private CampaignManifest createManifest(CampaignManifest.Status status) throws IOException {
-    boolean local = context.getFleet().isLocal();
-    CampaignIdentity identity = context.identity();
-    return new CampaignManifest(
-        identity.campaignId(),
-        identity.planDigest(),
-        identity.toLabels(),
-        context.directory().toRealPath().toString(),
-        deadlineMillis,
-        local ? 0 : context.getFleet().getGeneration(),
-        sequenceNumber,
-        local ? CampaignManifest.Status.ENDED : status,
-        queue.getFindings().getFindings().entrySet().stream()
-            .limit(MAX_FINDING_COUNT)
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        local ? List.of() : List.copyOf(openAttempts.values()),
-        queue.getUnlistedAgents(),
-        collectedAttemptIds,
-        local ? List.of() : context.getFleet().listAgents(),
-        local || status == CampaignManifest.Status.OPEN ? List.of() : listIntactCampaignIds());
+  void sealCampaign(Supplier<List<String>> collectedAttemptIds) throws IOException {
+    List<AttemptSummary> results = queue.listResults();
+    String digest = CampaignSeal.computeDigest(results);
+    List<CampaignSeal> seals = new ArrayList<>(manifest.seals());
+    if (!manifest.open()
+        && !queue.getFindings().exceedsManifest(manifest)
+        && seals.stream().anyMatch(seal -> seal.digest().equals(digest))) {
+      publishManifest();
+    } else if (manifest.historyMissing() || queue.hasUncollectedAttempt()) {
+      publishUpdate(manifest.withOpen(true));
+    } else {
+      seals.add(
+          new CampaignSeal(
+              CampaignSeal.formatNextId(manifest.campaignId(), seals),
+              Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+              digest,
+              (int) results.stream().filter(result -> result.counts() != null).count(),
+              isComplete() ? 0 : queue.countQueuedTrials()));
+      publishUpdate(
+          manifest
+              .with()
+              .seals(seals)
+              .open(false)
+              .collectedAttemptIds(collectedAttemptIds.get())
+              .build());
+    }
   }
 
-  private List<String> listIntactCampaignIds() {
-    return StateDirectory.listAllManifests().stream()
-        .filter(manifest -> manifest.status() == CampaignManifest.Status.DEADLINE_REACHED)
-        .filter(manifest -> !manifest.isExpiredAt(context.getFleet().getGeneration()))
-        .filter(
-            manifest ->
-                new IdentityLink(
-                        Path.of(manifest.outputDirectory()),
-                        CampaignIdentity.parseLabels(manifest.labels()))
-                    .hasIntactDisk())
-        .map(CampaignManifest::campaignId)
-        .toList();
+  private Optional<CampaignManifest> mergeCopies(Optional<CampaignManifest> local)
+      throws IOException {
+    List<CampaignManifest> copies = new ArrayList<>(local.stream().toList());
+    JsonFiles.readIfExists(context.directory().resolve(FILE_NAME), CampaignManifest.class)
+        .filter(copy -> copy.campaignId().equals(manifest.campaignId()))
+        .ifPresent(copies::add);
+    AgentManifests agents = new AgentManifests(context.getFleet());
+    copies.addAll(
+        agents.fetchManifests(
+            agents.listVersions().getOrDefault(manifest.campaignId(), List.of())));
+    copies.forEach(copy -> CampaignLookup.requireSamePlan(context.identity(), copy.planDigest()));
+    return copies.stream().reduce(CampaignManifest::mergeWith);
+  }
+
+  /** Adds the queue's state to {@code update}, and stores the result if it is new. */
+  private void publishUpdate(CampaignManifest update) throws IOException {
+    Fleet fleet = context.getFleet();
+    openAttempts.keySet().removeIf(queue::hasObservedResult);
+    KnownFindings findings = queue.getFindings();
+    boolean newSeal = update.seals().size() > manifest.seals().size();
+    CampaignManifest next =
+        findings
+            .copyTo(update)
+            .with()
+            .open(update.open() || (!newSeal && findings.exceedsManifest(manifest)))
+            // The attempts of a local agent end with their coordinator.
+            .openAttempts(fleet.isLocal() ? List.of() : List.copyOf(openAttempts.values()))
+            .uncountedAttemptIds(
+                queue.listResults().stream()
+                    .filter(result -> result.counts() == null)
+                    .flatMap(result -> Stream.ofNullable(result.attemptId()))
+                    .toList())
+            .unlistedAgents(queue.getUnlistedAgents())
+            .inventory(fleet.isLocal() ? List.of() : fleet.listAgents())
+            .build();
+    if (!published || !next.equals(manifest)) {
+      // A clock that was set back must not make this run's manifests look old.
+      manifest =
+          next.with()
+              .generation(Math.max(fleet.getGeneration(), manifest.generation()))
+              .sequenceNumber(manifest.sequenceNumber() + 1)
+              .build();
+      published = true;
+      currentAgents.clear();
+      storeLocalCopies();
+    }
+    if (!fleet.isLocal()) {
+      // With the inventory, the agents' copies together would be quadratic in its size.
+      CampaignManifest agentCopy = manifest.withInventory(List.of());
+      Replies<Void> replies =
+          fleet.callAgents(
+              fleet.listAgents().stream().filter(agent -> !currentAgents.contains(agent)).toList(),
+              STORE_TIMEOUT,
+              (agent, client) ->
+                  client.getApi().storeCampaignManifest(fleet.getGeneration(), agentCopy));
+      currentAgents.addAll(replies.values().keySet());
+    }
   }
 
   /** An account without a writable home directory can still run campaigns. */
-  private void storeLocalCopy(CampaignManifest manifest) {
-    if (!stateDirectory.isAbsolute() && !manifest.findings().isEmpty()) {
+  private void storeLocalCopies() throws IOException {
+    if (!(StateDirectory.tryMergeManifest(manifest) && StateDirectory.findPath().isAbsolute())
+        && !stateFailureLogged) {
+      stateFailureLogged = true;
       context.logLine(
-          "Without a home directory, --resume from another working directory may accept an older backup. Set XDG_STATE_HOME to a writable directory.");
+          "Warning: cannot record the campaign in %s, so --resume cannot tell its directory from an older backup. Set XDG_STATE_HOME to a writable directory."
+              .formatted(StateDirectory.findPath()));
     }
-    try {
-      new CampaignManifestStore(stateDirectory).mergeManifest(manifest);
-    } catch (IOException e) {
-      if (!manifest.findings().isEmpty() && !stateFailureLogged) {
-        stateFailureLogged = true;
-        context.logLine(
-            "Cannot record the findings in %s (%s), so --resume may accept an older backup. Set XDG_STATE_HOME to a writable directory."
-                .formatted(stateDirectory, e));
-      }
-    }
+    JsonFiles.writeDurably(context.directory().resolve(FILE_NAME), manifest);
   }
 }

@@ -88,22 +88,13 @@ final class CampaignRecovery {
                     attempt ->
                         queue
                             .getFindings()
-                            .addAttempt(trial.trialId(), trial.expectation(), attempt, 0)));
+                            .addAttempt(queue.getTrial(trial.trialId()), attempt, 0)));
     ResumeCheck.requireShownFindings(context.directory(), stored.keySet());
     Map<Path, AttemptInfo> infos =
         ResumeCheck.readAttempts(context.directory(), context.identity());
     infos.forEach(
         (directory, info) -> ResumeCheck.requireAgents(directory, info, context.getFleet()));
-    Optional<CampaignManifest> manifest = manifests.loadManifest();
-    if (manifest.isPresent()) {
-      restoreOpenAttempts(manifest.get(), published, infos);
-      queue.setUnlistedAgents(
-          manifests.hasLocalCopyOf(manifest.get())
-              ? manifest.get().unlistedAgents()
-              : context.getFleet().listAgents());
-    } else if (!stored.isEmpty()) {
-      queue.setUnlistedAgents(context.getFleet().listAgents());
-    }
+    restoreOpenAttempts(manifests.loadManifest(), published, infos);
     unobserved.removeListedAgents(listings.keySet());
     Files.createDirectories(context.directory().resolve(AttemptKey.TRIALS_DIRECTORY_NAME));
     DurableFiles.sync(context.directory());
@@ -126,9 +117,17 @@ final class CampaignRecovery {
     Map<String, CampaignManifest.Finding> unavailable = queue.listOmittedFindings();
     stored.keySet().forEach(key -> unavailable.remove(key.attemptId()));
     ResumeCheck.requireNoneOmitted(unavailable);
-    manifest.ifPresent(
-        previous ->
-            new IdentityLink(Path.of(previous.outputDirectory()), context.identity()).deleteLink());
+    Set<String> recordedIds = new HashSet<>();
+    summaries.stream()
+        .filter(summary -> summary.counts() != null)
+        .forEach(summary -> recordedIds.add(summary.attemptId()));
+    stored.forEach(
+        (key, attempt) -> {
+          if (attempt.committedDigest() != null) {
+            recordedIds.add(key.attemptId());
+          }
+        });
+    ResumeCheck.requireSealedRecordings(manifests.listSeals(), recordedIds.size());
     adoptUncollected(stored);
   }
 
@@ -138,7 +137,7 @@ final class CampaignRecovery {
    * Returns whether any attempt was adopted.
    */
   boolean adoptLateAttempts() throws IOException {
-    manifests.loadManifest();
+    manifests.reloadFindings();
     Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
     Set<AttemptKey> unfinished =
         adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));

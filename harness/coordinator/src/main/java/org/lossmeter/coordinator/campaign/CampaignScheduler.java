@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
@@ -32,6 +31,7 @@ public final class CampaignScheduler {
   private final TrialQueue queue;
   private final RunningAttempts running;
   private final CampaignManifests manifests;
+  private final EarlierCampaigns earlier;
   private final CampaignRecovery recovery;
   private final ProgressPublisher publisher;
   private final TrialShapes shapes = new TrialShapes();
@@ -43,53 +43,45 @@ public final class CampaignScheduler {
     this.concurrency = new ConcurrencyLimit(limits.maxParallel());
     this.queue = new TrialQueue(plan);
     this.running = new RunningAttempts(context, queue);
-    this.manifests = new CampaignManifests(context, queue, limits.deadline());
+    this.manifests = new CampaignManifests(context, queue);
+    this.earlier = new EarlierCampaigns(context);
     this.recovery = new CampaignRecovery(context, queue, running, manifests);
-    this.publisher = new ProgressPublisher(context, queue, running, manifests);
+    this.publisher =
+        new ProgressPublisher(context, queue, running, manifests, earlier, plan.answerSettings());
   }
 
   /** Blocks until the campaign ends and its reports are written. */
   public CampaignResult runTrials() throws IOException, InterruptedException {
     try (running) {
+      earlier.loadCampaigns();
       recovery.restoreAttempts();
-      if (!context.getFleet().isLocal()) {
-        new IdentityLink(context.directory().toRealPath(), context.identity()).createLink();
-      }
       do {
-        manifests.publishManifest(CampaignManifest.Status.OPEN);
+        manifests.publishManifest();
         publisher.publishResult();
         drainQueue();
       } while (recovery.adoptLateAttempts());
     }
     context.getFleet().requireControl();
     context.getFleet().getClusterOwners().releaseClusters();
+    earlier.updateCampaigns();
+    if (isInterrupted()) {
+      manifests.publishManifest();
+    } else {
+      manifests.sealCampaign(recovery::listDeletableAttemptIds);
+    }
     CampaignResult result = publisher.publishFinalResult();
-    CampaignManifest.Status status = decideStatus();
-    if (status == CampaignManifest.Status.DEADLINE_REACHED && !context.getFleet().isLocal()) {
-      manifests.setCollectedAttemptIds(recovery.listDeletableAttemptIds());
-    }
-    boolean recorded = manifests.publishManifest(status);
-    if (status == CampaignManifest.Status.ENDED && recorded) {
-      new IdentityLink(context.directory().toRealPath(), context.identity()).deleteLink();
-    } else if (status == CampaignManifest.Status.ENDED) {
-      context.logLine(
-          "No agent recorded the end of this run. If you move its directory, start the next campaign without --resume.");
-    }
-    if (status == CampaignManifest.Status.ENDED || context.getFleet().isLocal()) {
+    if (context.getFleet().isLocal()) {
       recovery.deleteAgentFiles();
     }
     return result;
   }
 
-  /** The deadline ends a night as planned. The next night must not continue it. */
-  private CampaignManifest.Status decideStatus() {
-    if (queue.countQueuedTrials() == 0) {
-      return CampaignManifest.Status.ENDED;
-    }
+  /** The deadline ends a campaign as planned, whereas an interrupted one is meant to continue. */
+  private boolean isInterrupted() {
     Cancellation cancellation = context.getCancellation();
-    boolean interrupted =
-        cancellation.isCancelled() && !cancellation.getCause().equals(DEADLINE_CAUSE);
-    return interrupted ? CampaignManifest.Status.OPEN : CampaignManifest.Status.DEADLINE_REACHED;
+    return queue.countQueuedTrials() > 0
+        && cancellation.isCancelled()
+        && !cancellation.getCause().equals(DEADLINE_CAUSE);
   }
 
   private void drainQueue() throws IOException, InterruptedException {
@@ -115,6 +107,8 @@ public final class CampaignScheduler {
       while (completion.isPresent()) {
         concurrency.recordCompletion(running.countAttempts() + 1, completion.get().isDegraded());
         recovery.recordCompletion(completion.get().key());
+        // A finding is recorded outside the output directory before it is printed.
+        manifests.publishFindings();
         publisher.logCompletion(completion.get());
         completion = running.awaitCompletion(Duration.ZERO);
       }
@@ -123,7 +117,7 @@ public final class CampaignScheduler {
 
   /** Leaves out trials that cannot finish before the deadline, and those over the limit. */
   private List<CampaignTrial> listStartableTrials() {
-    if (context.getCancellation().isCancelled()) {
+    if (context.getCancellation().isCancelled() || manifests.isComplete()) {
       return List.of();
     }
     Duration elapsed = getElapsed();
@@ -159,8 +153,7 @@ public final class CampaignScheduler {
           owner.map(placements.get(index)::moveController).orElse(placements.get(index));
       attempts.put(running.planAttempt(trials.get(index), placement), placement);
     }
-    attempts.keySet().forEach(manifests::addOpenAttempt);
-    manifests.publishManifest(CampaignManifest.Status.OPEN);
+    manifests.publishStart(attempts.keySet());
     attempts.forEach(running::startAttempt);
   }
 

@@ -1,8 +1,16 @@
 package org.lossmeter.coordinator.campaign;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Json;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Fingerprint;
+import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.Fingerprints;
 import org.lossmeter.settings.CampaignSettings;
 import org.lossmeter.settings.TrialSettings;
 
@@ -22,6 +30,27 @@ public record CampaignTrial(
   CampaignTrial withRate(long measuredRate) {
     return new CampaignTrial(
         id, profile, expectation, settings.withRate(measuredRate), autoRateLimit);
+  }
+
+  /**
+   * Returns what is known of the system under test from the settings and, if given, {@code
+   * attempt}.
+   */
+  Fingerprint computeFingerprint(@Nullable AttemptSummary attempt) {
+    TrialSummary trial =
+        new TrialSummary(
+            "",
+            id,
+            profile,
+            settings.fault().type(),
+            expectation,
+            "",
+            BuildInfo.getVersion(),
+            List.of());
+    JsonNode recordedSettings = Json.fromBytes(Json.toBytes(settings), JsonNode.class);
+    return attempt == null
+        ? Fingerprints.ofPlan(trial, recordedSettings)
+        : Fingerprints.ofAttempt(trial, recordedSettings, attempt);
   }
 
   /**

@@ -1,13 +1,26 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.common.Sha256;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Fingerprint;
+import org.lossmeter.result.KnownLoss;
 import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
@@ -15,7 +28,17 @@ import org.lossmeter.rules.campaign.AttemptRules;
  * one of these findings is no answer. No I/O; not thread-safe.
  */
 final class KnownFindings {
+  /** Bounds the size of a manifest, which every agent receives after each new finding. */
+  private static final int MAX_MANIFEST_FINDING_COUNT = 1_000;
+
   private final Map<String, CampaignManifest.Finding> findings = new LinkedHashMap<>();
+  private final Map<String, Fingerprint> fingerprints = new HashMap<>();
+
+  /**
+   * The attempts that have had a finding. Manifests merge by union, so they also list its
+   * withdrawal.
+   */
+  private final Set<String> reportedAttemptIds = new HashSet<>();
 
   static CampaignManifest.Severity assessSeverity(AttemptSummary attempt) {
     if (AttemptRules.hasMissingAck(attempt)) {
@@ -39,8 +62,24 @@ final class KnownFindings {
         : "has a finding";
   }
 
-  void addFinding(String attemptId, CampaignManifest.Finding finding) {
-    findings.merge(attemptId, finding, CampaignManifest.Finding::mergeWith);
+  void addManifest(CampaignManifest manifest) {
+    fingerprints.putAll(manifest.fingerprints());
+    manifest.findings().forEach(this::addFinding);
+  }
+
+  /** Records that a running attempt under test lacks acknowledged writes. */
+  void addMissingAcks(CampaignTrial trial, String attemptId, long lostCount, long revision) {
+    CampaignManifest.Finding known = findings.get(attemptId);
+    if (known == null || known.revision() < revision) {
+      addFinding(
+          attemptId,
+          new CampaignManifest.Finding(
+              trial.id(),
+              CampaignManifest.Severity.MISSING_ACK,
+              lostCount,
+              revision,
+              addFingerprint(trial, null)));
+    }
   }
 
   /**
@@ -48,17 +87,65 @@ final class KnownFindings {
    *
    * @param revision see {@link AttemptDirectory#readRevision}; unused if {@code attempt} has counts
    */
-  void addAttempt(String trialId, Expectation expectation, AttemptSummary attempt, long revision) {
-    if (attempt.attemptId() != null
-        && (expectation == Expectation.ZERO_LOSS || attempt.hasFailedCalibration())) {
+  void addAttempt(CampaignTrial trial, AttemptSummary attempt, long revision) {
+    boolean underTest = trial.expectation() == Expectation.ZERO_LOSS;
+    if (attempt.attemptId() != null && (underTest || attempt.hasFailedCalibration())) {
       addFinding(
           attempt.attemptId(),
           new CampaignManifest.Finding(
-              trialId,
+              trial.id(),
               assessSeverity(attempt),
               countLost(attempt),
-              attempt.counts() == null ? revision : CampaignManifest.Finding.FINAL_REVISION));
+              attempt.counts() == null ? revision : CampaignManifest.Finding.FINAL_REVISION,
+              underTest && AttemptRules.hasMissingAck(attempt)
+                  ? addFingerprint(trial, attempt)
+                  : null));
     }
+  }
+
+  /** Without a recording or the reason for the attempt's end, only a missing ack is a finding. */
+  void addUncollectedAttempt(CampaignTrial trial, AttemptSummary attempt) {
+    if (attempt.recordingDigest() != null || AttemptRules.hasMissingAck(attempt)) {
+      CampaignManifest.Finding known = findings.get(attempt.attemptId());
+      addAttempt(trial, attempt, known == null ? 0 : known.revision());
+    }
+  }
+
+  /** Returns {@code manifest} with these findings in place of its own. */
+  CampaignManifest copyTo(CampaignManifest manifest) {
+    Map<String, CampaignManifest.Finding> selected = selectManifestFindings();
+    Map<String, Fingerprint> used = new HashMap<>(fingerprints);
+    used.keySet()
+        .retainAll(
+            selected.values().stream()
+                .map(CampaignManifest.Finding::fingerprintDigest)
+                .collect(Collectors.toSet()));
+    return manifest.with().findings(selected).fingerprints(used).build();
+  }
+
+  /** Returns whether an attempt has shown more than {@code manifest} states. */
+  boolean exceedsManifest(CampaignManifest manifest) {
+    return selectManifestFindings().entrySet().stream()
+        .anyMatch(
+            entry -> entry.getValue().exceedsFinding(manifest.findings().get(entry.getKey())));
+  }
+
+  /** Returns the lost writes of the attempts under test, summed by fingerprint. */
+  List<KnownLoss> listLosses(String campaignId) {
+    Map<String, Long> countsByDigest = new TreeMap<>();
+    for (CampaignManifest.Finding finding : findings.values()) {
+      if (finding.fingerprintDigest() != null) {
+        countsByDigest.merge(finding.fingerprintDigest(), finding.lostCount(), Long::sum);
+      }
+    }
+    return countsByDigest.entrySet().stream()
+        .map(
+            entry ->
+                new KnownLoss(
+                    campaignId,
+                    entry.getValue(),
+                    Objects.requireNonNull(fingerprints.get(entry.getKey()))))
+        .toList();
   }
 
   /** Returns a copy of the findings that no later evidence has withdrawn, oldest first. */
@@ -83,5 +170,44 @@ final class KnownFindings {
       }
     }
     return omitted;
+  }
+
+  private void addFinding(String attemptId, CampaignManifest.Finding finding) {
+    findings.merge(attemptId, finding, CampaignManifest.Finding::mergeWith);
+    if (finding.severity() != CampaignManifest.Severity.NONE) {
+      reportedAttemptIds.add(attemptId);
+    }
+  }
+
+  private String addFingerprint(CampaignTrial trial, @Nullable AttemptSummary attempt) {
+    Fingerprint fingerprint = trial.computeFingerprint(attempt);
+    String digest = Sha256.computeHex(Json.toBytes(fingerprint));
+    fingerprints.put(digest, fingerprint);
+    return digest;
+  }
+
+  /**
+   * Selects the most severe findings, and beyond the limit one loss of each further fingerprint.
+   */
+  private Map<String, CampaignManifest.Finding> selectManifestFindings() {
+    List<Map.Entry<String, CampaignManifest.Finding>> reported =
+        findings.entrySet().stream()
+            .filter(entry -> reportedAttemptIds.contains(entry.getKey()))
+            .sorted(
+                Comparator.comparing(
+                        (Map.Entry<String, CampaignManifest.Finding> entry) ->
+                            entry.getValue().severity())
+                    .reversed()
+                    .thenComparing(Map.Entry::getKey))
+            .toList();
+    Map<String, CampaignManifest.Finding> selected = new HashMap<>();
+    Set<String> digests = new HashSet<>();
+    for (Map.Entry<String, CampaignManifest.Finding> entry : reported) {
+      String digest = entry.getValue().fingerprintDigest();
+      if ((digest != null && digests.add(digest)) || selected.size() < MAX_MANIFEST_FINDING_COUNT) {
+        selected.put(entry.getKey(), entry.getValue());
+      }
+    }
+    return selected;
   }
 }

@@ -66,10 +66,6 @@ public final class OutputLock implements Closeable {
     return new OutputLock(channel, directory, directoryCreated);
   }
 
-  public boolean hasCreatedDirectory() {
-    return directoryCreated;
-  }
-
   /** Must not be called by the lock's holder: closing any channel releases a POSIX lock. */
   public static boolean isLocked(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);

@@ -8,15 +8,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.lossmeter.common.Numbers;
-import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignSeal;
+import org.lossmeter.settings.AnswerSettings;
 
 /** Keeps the terminal and the campaign's files current. Confined to the scheduler's thread. */
 final class ProgressPublisher {
@@ -27,6 +29,8 @@ final class ProgressPublisher {
   private final TrialQueue queue;
   private final RunningAttempts running;
   private final CampaignManifests manifests;
+  private final EarlierCampaigns earlier;
+  private final AnswerSettings answerSettings;
   private final RewritePolicy rewrites;
   private Duration nextFileTime = Duration.ZERO;
   private Duration nextLogTime = Duration.ZERO;
@@ -35,7 +39,11 @@ final class ProgressPublisher {
       CampaignContext context,
       TrialQueue queue,
       RunningAttempts running,
-      CampaignManifests manifests) {
+      CampaignManifests manifests,
+      EarlierCampaigns earlier,
+      AnswerSettings answerSettings) {
+    this.answerSettings = answerSettings;
+    this.earlier = earlier;
     this.manifests = manifests;
     this.context = context;
     this.queue = queue;
@@ -67,12 +75,13 @@ final class ProgressPublisher {
   }
 
   void publishProgress(Duration elapsed) throws IOException {
+    running.recordMissingAcks();
+    manifests.publishFindings();
     if (elapsed.compareTo(nextFileTime) < 0) {
       return;
     }
     nextFileTime = elapsed.plus(FILE_INTERVAL);
-    running.recordMissingAcks();
-    manifests.publishManifest(CampaignManifest.Status.OPEN);
+    manifests.publishManifest();
     if (rewrites.isRewriteDue()) {
       publishResult();
     }
@@ -86,7 +95,7 @@ final class ProgressPublisher {
   /** Also deletes the reports of an earlier run, which this one may refute. */
   void publishResult() throws IOException {
     CampaignFiles.deleteReports(context.directory());
-    CampaignFiles.writeJson(context.directory(), queue.buildInterimResult(context.identity()));
+    CampaignFiles.writeJson(context.directory(), queue.buildInterimResult(describeCampaign()));
     rewrites.recordRewrite();
   }
 
@@ -94,12 +103,21 @@ final class ProgressPublisher {
    * @throws UsageException if the result lacks a finding that an earlier coordinator knew
    */
   CampaignResult publishFinalResult() throws IOException {
-    CampaignResult result = queue.buildResult(context.identity());
+    CampaignResult result = queue.buildResult(describeCampaign());
     CampaignFiles.writeJson(context.directory(), result);
     ResumeCheck.requireNoneOmitted(queue.listOmittedFindings());
     CampaignFiles.writeReports(context.directory(), result);
     CampaignProgress progress = writeProgress(/* ended= */ true);
-    if (progress.queuedTrials() > 0) {
+    if (!manifests.isOpen()) {
+      CampaignSeal seal = CampaignSeal.findFinalSeal(manifests.listSeals()).orElseThrow();
+      context.logLine(
+          "Campaign %s was sealed at %s%s."
+              .formatted(
+                  seal.campaignId(),
+                  seal.sealedAt(),
+                  manifests.isComplete() ? ", and has no trial left" : ""));
+    }
+    if (progress.queuedTrials() > 0 && !manifests.isComplete()) {
       Cancellation cancellation = context.getCancellation();
       context.logLine(
           "Stopped %s: %s. Continue with --resume."
@@ -110,6 +128,18 @@ final class ProgressPublisher {
                   progress.formatFinished()));
     }
     return result;
+  }
+
+  private CampaignInfo describeCampaign() {
+    CampaignIdentity identity = context.identity();
+    return new CampaignInfo(
+        identity.campaignId(),
+        identity.startedAt(),
+        answerSettings,
+        identity.planDigest(),
+        manifests.listSeals(),
+        manifests.isOpen(),
+        earlier.listCampaigns());
   }
 
   private CampaignProgress writeProgress(boolean ended) throws IOException {

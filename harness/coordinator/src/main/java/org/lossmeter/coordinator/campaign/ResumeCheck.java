@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
@@ -18,6 +19,7 @@ import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.result.TrialSummary;
 
 /** Refuses to resume a campaign whose rerun of a trial would hide an earlier attempt's result. */
@@ -74,9 +76,26 @@ final class ResumeCheck {
     omitted.forEach(
         (attemptId, finding) -> {
           throw new UsageException(
-              "cannot resume: attempt %s of trial %s %s, but neither the output directory nor a reachable agent holds that evidence, and a rerun could hide a loss; restore its directory or its machines, or start a new campaign in an empty directory, without --resume"
+              "cannot resume: attempt %s of trial %s %s, but neither the output directory nor a reachable agent holds that evidence, and a rerun could hide a loss; restore its directory or its machines, or start a campaign with another ID in an empty directory"
                   .formatted(attemptId, finding.trialId(), KnownFindings.describeFinding(finding)));
         });
+  }
+
+  /**
+   * @throws UsageException if the directory and the agents hold fewer recordings than the last of
+   *     {@code seals}
+   */
+  static void requireSealedRecordings(List<CampaignSeal> seals, int recordingCount) {
+    if (!seals.isEmpty() && seals.get(seals.size() - 1).recordingCount() > recordingCount) {
+      CampaignSeal seal = seals.get(seals.size() - 1);
+      throw new UsageException(
+          "cannot resume: campaign %s was sealed at %s with %s, but the output directory and the reachable agents hold %s; restore its directory or its machines, or start a campaign with another ID in an empty directory"
+              .formatted(
+                  seal.campaignId(),
+                  seal.sealedAt(),
+                  Numbers.formatCount(seal.recordingCount(), "recording"),
+                  recordingCount));
+    }
   }
 
   /**
@@ -94,7 +113,7 @@ final class ResumeCheck {
         if (hasEvidence(directory)) {
           throw createRefusal(directory, "has results but no attempt.json");
         }
-      } else if (!CampaignIdentity.parseLabels(info.labels()).equals(identity)) {
+      } else if (!identity.matchesLabels(info.labels())) {
         throw new UsageException(
             "cannot resume: %s belongs to another campaign; move it out of trials/"
                 .formatted(directory));

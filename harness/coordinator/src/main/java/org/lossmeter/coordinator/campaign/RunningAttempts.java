@@ -15,7 +15,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
@@ -113,13 +112,10 @@ final class RunningAttempts implements AutoCloseable {
                   || rounds.stream().anyMatch(round -> round.acknowledgedLogOnly() > 0))) {
             queue
                 .getFindings()
-                .addFinding(
+                .addMissingAcks(
+                    queue.getTrial(key.trialId()),
                     key.attemptId(),
-                    new CampaignManifest.Finding(
-                        key.trialId(),
-                        CampaignManifest.Severity.MISSING_ACK,
-                        lostCount,
-                        segmentCount));
+lostCount, segmentCount);
           }
         });
   }

@@ -27,11 +27,21 @@ final class StateDirectory {
   }
 
   /** An account that cannot read the directory has no manifests. */
-  static List<CampaignManifest> listAllManifests() {
+  static List<CampaignManifest> listManifests() {
     try {
-      return new CampaignManifestStore(findPath()).listAllManifests();
+      return new CampaignManifestStore(findPath()).listManifests();
     } catch (IOException unreadable) {
       return List.of();
+    }
+  }
+
+  /** Returns false if the directory is not writable. */
+  static boolean tryMergeManifest(CampaignManifest manifest) {
+    try {
+      new CampaignManifestStore(findPath()).mergeManifest(manifest);
+      return true;
+    } catch (IOException unwritable) {
+      return false;
     }
   }
 }

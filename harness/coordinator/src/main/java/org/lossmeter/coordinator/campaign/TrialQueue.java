@@ -1,6 +1,5 @@
 package org.lossmeter.coordinator.campaign;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,7 +21,6 @@ import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
-import org.lossmeter.settings.AnswerSettings;
 
 /**
  * Derives which trials still need an attempt from the attempts that have started and finished. A
@@ -49,13 +47,12 @@ final class TrialQueue {
   private final MeasuredRates rates = new MeasuredRates();
   private final KnownFindings findings = new KnownFindings();
   private final int maxReruns;
-  private final AnswerSettings answerSettings;
+
   private List<Endpoint> unlistedAgents = List.of();
 
   TrialQueue(CampaignPlan plan) {
     plan.trials().forEach(trial -> entries.put(trial.id(), new Entry(trial)));
     this.maxReruns = plan.maxReruns();
-    this.answerSettings = plan.answerSettings();
   }
 
   CampaignTrial getTrial(String trialId) {
@@ -119,7 +116,7 @@ final class TrialQueue {
     entry.finished.put(key, summary);
     entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial);
     rates.recordAttempt(entry.trial, summary);
-    findings.addAttempt(key.trialId(), entry.trial.expectation(), summary, revision);
+    findings.addAttempt(entry.trial, summary, revision);
   }
 
   /** See {@link UnobservedAttempts}. */
@@ -148,29 +145,35 @@ final class TrialQueue {
     return findings;
   }
 
+  List<AttemptSummary> listResults() {
+    return entries.values().stream().flatMap(entry -> entry.finished.values().stream()).toList();
+  }
+
   /** Returns the known findings that the finished attempts do not show, by attempt ID. */
   Map<String, CampaignManifest.Finding> listOmittedFindings() {
-    return findings.listOmitted(
-        entries.values().stream().flatMap(entry -> entry.finished.values().stream()).toList());
+    return findings.listOmitted(listResults());
+  }
+
+  /** Returns whether an attempt may have found more than {@link #listResults} shows. */
+  boolean hasUncollectedAttempt() {
+    return !unlistedAgents.isEmpty()
+        || !listOmittedFindings().isEmpty()
+        || entries.values().stream()
+            .anyMatch(entry -> !entry.unobserved.isEmpty() || !entry.running.isEmpty());
   }
 
   /** Returns the result of a run that has ended. */
-  CampaignResult buildResult(CampaignIdentity identity) {
-    return summarizeEntries(identity, entry -> false);
+  CampaignResult buildResult(CampaignInfo campaign) {
+    return summarizeEntries(campaign, entry -> false);
   }
 
   /** Returns a result that stays true whichever attempts start, even if the coordinator dies. */
-  CampaignResult buildInterimResult(CampaignIdentity identity) {
-    return summarizeEntries(identity, entry -> entry.needsAttempt || !entry.running.isEmpty());
+  CampaignResult buildInterimResult(CampaignInfo campaign) {
+    return summarizeEntries(campaign, entry -> entry.needsAttempt || !entry.running.isEmpty());
   }
 
-  private CampaignResult summarizeEntries(CampaignIdentity identity, Predicate<Entry> pending) {
-    CampaignBuilder builder =
-        new CampaignBuilder(
-            new CampaignInfo(
-                identity.campaignId(),
-                Instant.parse(identity.startedAt()).toString(),
-                answerSettings));
+  private CampaignResult summarizeEntries(CampaignInfo campaign, Predicate<Entry> pending) {
+    CampaignBuilder builder = new CampaignBuilder(campaign);
     for (Entry entry : entries.values()) {
       CampaignTrial trial = entry.trial;
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());

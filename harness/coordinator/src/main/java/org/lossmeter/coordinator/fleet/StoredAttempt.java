@@ -30,6 +30,8 @@ public record StoredAttempt(
     @Nullable String committedDigest,
     boolean hasSegments,
     @Nullable Invalidity abort) {
+  public static final String CAMPAIGN_ID_LABEL = "campaign_id";
+
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
   /** Asks every agent, and returns the attempts that were started, by attempt ID. */
@@ -77,8 +79,13 @@ public record StoredAttempt(
     Optional<StoredAttempt> active = attempts.filter(StoredAttempt::active).findFirst();
     if (active.isPresent()) {
       throw new UsageException(
-          "agent %s is running attempt %s of another run; wait for it to end, or continue its campaign with --resume"
-              .formatted(active.get().agents.get(0), active.get().plan.attemptId()));
+          "agent %s is running attempt %s of another run; wait for it to end, %s"
+              .formatted(
+                  active.get().agents.get(0),
+                  active.get().plan.attemptId(),
+                  Optional.ofNullable(active.get().plan.labels().get(CAMPAIGN_ID_LABEL))
+                      .map("or continue its campaign with --id %s"::formatted)
+                      .orElse("or stop its coordinator")));
     }
   }
 

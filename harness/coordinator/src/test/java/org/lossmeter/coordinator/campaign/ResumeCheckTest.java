@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.RoundTally;
@@ -63,6 +65,7 @@ class ResumeCheckTest {
     TrialQueue queue =
         new TrialQueue(CampaignPlanTest.loadPlan("{faults: [pause], profiles: {a: {}}}"));
     queue.recordResult(new AttemptKey("0001-a-pause", 1, "id"), attempt);
-    CampaignFiles.writeJson(directory, queue.buildResult(CampaignIdentity.generate("plan", 1)));
+    CampaignFiles.writeJson(
+        directory, queue.buildResult(new CampaignInfo("night", Instant.EPOCH.toString())));
   }
 }

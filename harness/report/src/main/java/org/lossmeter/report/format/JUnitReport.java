@@ -156,7 +156,7 @@ public final class JUnitReport {
       text.add(
           attempt.directory()
               + ": "
-              + attempt.verdict().getLabel()
+              + attempt.formatVerdict()
               + (attempt.lossBounds() == null
                   ? ""
                   : ", " + Phrases.formatBounds(attempt.lossBounds()) + " lost"));

@@ -43,6 +43,6 @@ public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
   public String getStyle() {
     return attempt.verdict() == Verdict.LOSS
         ? getLossStyle(trial.expectation())
-        : attempt.verdict().getLabel();
+        : attempt.formatVerdict();
   }
 }

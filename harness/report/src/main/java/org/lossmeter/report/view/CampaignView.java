@@ -200,13 +200,16 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
     int campaignCount = report.result().campaigns().size();
     return String.format(
         Locale.ROOT,
-        "%s%s, %s: %,d conclusive, %,d inconclusive, %,d invalid.",
+        "%s%s, %s: %,d conclusive, %,d inconclusive, %,d invalid%s.",
         formatCount(totals.plannedTrials(), "planned trial"),
         campaignCount > 1 ? " in " + formatCount(campaignCount, "campaign") : "",
         formatCount(totals.attempts(), "attempt"),
         totals.countConclusiveAttempts(),
         totals.inconclusiveAttempts(),
-        totals.invalidAttempts());
+        totals.invalidAttempts(),
+        totals.uncollectedAttempts() > 0
+            ? ", " + formatCount(totals.uncollectedAttempts()) + " uncollected"
+            : "");
   }
 
   /** Sums the calibration outcomes of all attempts; empty if no attempt has one. */
@@ -230,7 +233,7 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
         .addText("Directory", entry -> entry.attempt().directory())
         .addText("Profile", entry -> entry.trial().profile())
         .addText("Fault", entry -> entry.trial().fault())
-        .addText("Verdict", entry -> entry.attempt().verdict().getLabel())
+        .addText("Verdict", entry -> entry.attempt().formatVerdict())
         .addText("Unresolved", entry -> AttemptRules.isUnresolved(entry.attempt()) ? "yes" : "no")
         .addText(
             "Reasons",

@@ -57,7 +57,9 @@ public final class Phrases {
       unresolved +=
           "; "
               + formatLoss(totals.roundLoss(), /* hasUpperBound= */ false)
-              + " of them in invalid attempts";
+              + " of them in "
+              + (totals.uncollectedAttempts() > 0 ? "unfinished" : "invalid")
+              + " attempts";
     }
     if (totals.lossBounds() == null) {
       return NO_EVIDENCE + unresolved;

@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.settings.TrialSettings;
@@ -31,6 +32,7 @@ public final class SequentialScheduler {
               number);
       queue.recordResult(new AttemptKey(trial.id(), number, attempt.attemptId()), attempt);
     }
-    return queue.buildResult(identity);
+    return queue.buildResult(
+        new CampaignInfo(identity.campaignId(), identity.startedAt(), plan.answerSettings()));
   }
 }

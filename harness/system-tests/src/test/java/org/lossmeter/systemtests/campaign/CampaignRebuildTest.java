@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.recording.Invalidity;
@@ -26,11 +25,13 @@ import org.lossmeter.systemtests.LossmeterProcess;
 /** Loses a campaign's output directory, and rebuilds it from the agents. */
 @Tag("extended")
 class CampaignRebuildTest extends SimulatedCampaignFixture {
+  private static final String ID = "night";
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void unresolvedAttemptOutlastsTheAgentsRestart(boolean collected) throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController controller = awaitNextController();
     controller.beginFault();
     if (!collected) {
@@ -44,7 +45,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     deleteDirectory("out");
     fleet.restartAgents(/* keepFiles= */ true);
 
-    LossmeterProcess second = startNight("out");
+    LossmeterProcess second = startNamedNight("out", ID);
     awaitNextController().finishAttempt(0);
 
     second.awaitExit(5);
@@ -56,7 +57,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void campaignThatASignalStoppedIsRebuilt() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     awaitNextController().finishAttempt(7);
     awaitNextController();
     first.getHandle().destroy();
@@ -69,7 +70,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @ValueSource(booleans = {true, false})
   void unlistedLossStartsNoNewCampaign(boolean agentDisksLost) throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     awaitNextController().finishAttempt(7);
     awaitNextController();
     first.getHandle().destroy();
@@ -81,18 +82,19 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
       fleet.failCallsEverywhere("listAttempts");
     }
 
-    LossmeterProcess second = fixture.startCampaign("out", "--resume", "--deadline=1s");
+    LossmeterProcess second = startCollection("out", ID);
 
     assertThat(second.awaitExit(2).readStderr()).contains("lost 7 acknowledged writes");
     fleet.failCallsEverywhere();
     assertThat(fixture.startCampaign("next", "--resume", "--deadline=1s").awaitExit(5).readStderr())
         .contains("Starting campaign");
+    assertThat(readReport(5, "next").at("/scope/known_losses")).hasSize(agentDisksLost ? 0 : 1);
   }
 
   @Test
   void resumeReopensNoAttemptWhoseAgentsHoldNothingNew() throws Exception {
     fixture.writeCampaign(3, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController losing = awaitNextController();
     losing.publishRound(1, 7, losing.getPlan().getAgents());
     losing.abortAttempt();
@@ -103,7 +105,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     List<TrialSummary> expected = fixture.readVerifiedResult("out").trials();
     assertThat(fleet.countStoredAttempts()).isPositive();
 
-    LossmeterProcess second = fixture.startCampaign("out", "--resume", "--deadline=1s");
+    LossmeterProcess second = startCollection("out", ID);
 
     assertThat(second.awaitExit(3).readStderr()).doesNotContain(", attempt 1: ");
     assertThat(fixture.readVerifiedResult("out").trials()).isEqualTo(expected);
@@ -112,10 +114,10 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void agentThatMissedTheResumeDoesNotEndTheCampaign() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    startCollection("out", ID).awaitExit(5);
     Endpoint stale = fleet.listAgents().get(0);
     fleet.disconnectAgent(stale);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     awaitNextController().finishAttempt(7);
     awaitNextController();
     first.killProcess();
@@ -128,7 +130,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void rebuildIsRefusedWhileEveryAgentWithTheLossIsUnreachable() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController controller = awaitNextController();
     controller.publishRound(1, 7, controller.getPlan().getAgents());
     fixture.awaitFinding(first, "out");
@@ -137,27 +139,27 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     deleteDirectory("out");
     controller.getPlan().getAgents().forEach(fleet::disconnectAgent);
 
-    assertThat(startNight("out").awaitExit(2).readStderr())
+    assertThat(startNamedNight("out", ID).awaitExit(2).readStderr())
         .contains(controller.getPlan().attemptId(), "lost 7 acknowledged writes");
 
     for (Endpoint agent : controller.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
-    startNight("out").awaitExit(3);
+    startNamedNight("out", ID).awaitExit(3);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
   }
 
   @Test
   void rebuildIsPendingWhileEveryAgentOfAStartedAttemptIsUnreachable() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController controller = awaitNextController();
     first.killProcess();
     controller.finishAttempt(7);
     deleteDirectory("out");
     controller.getPlan().getAgents().forEach(fleet::disconnectAgent);
 
-    LossmeterProcess second = startNight("out");
+    LossmeterProcess second = startNamedNight("out", ID);
     awaitNextController().finishAttempt(0);
     assertThat(second.awaitExit(5).readStderr()).contains(controller.getPlan().attemptId());
     assertThat(fixture.runCommand(5, "report", "out", "--bound=96%"))
@@ -165,13 +167,13 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
 
     copyDirectory("out", "discarded");
     deleteDirectory(fixture.findFirstAttempt("discarded").toString());
-    startNight("discarded").awaitExit(0);
+    startNamedNight("discarded", ID).awaitExit(0);
     fixture.runCommand(5, "report", "out", "discarded");
 
     for (Endpoint agent : controller.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
-    startNight("out").awaitExit(3);
+    startNamedNight("out", ID).awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
   }
@@ -179,7 +181,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void rebuildFromStaleMarkersIsPendingUntilEveryAgentHasReplied() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController clean = awaitNextController();
     fleet.failCallsEverywhere("storeCampaignManifest");
     clean.finishAttempt(0);
@@ -192,14 +194,14 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     losing.getPlan().getAgents().forEach(fleet::disconnectAgent);
 
     for (int runCount = 0; runCount < 2; runCount++) {
-      fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
+      startCollection("out", ID).awaitExit(5);
       assertThat(fixture.readVerifiedResult("out").trials()).allMatch(TrialSummary::pending);
     }
 
     for (Endpoint agent : losing.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
-    startNight("out").awaitExit(3);
+    startNamedNight("out", ID).awaitExit(3);
     assertThat(fixture.readVerifiedResult("out").trials()).noneMatch(TrialSummary::pending);
   }
 
@@ -209,7 +211,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     List<Endpoint> agents = new ArrayList<>(fleet.listAgents());
     fleet.disconnectAgent(agents.remove(0));
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController controller = awaitNextController();
     first.waitUntil(() -> fixture.readStatus("out").contains(": load"));
     first.killProcess();
@@ -218,11 +220,11 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
 
     if (stateLost) {
       deleteDirectory("state");
-      assertThat(startNight("out").awaitExit(5).readStderr()).contains("have not replied");
+      assertThat(startNamedNight("out", ID).awaitExit(5).readStderr()).contains("have not replied");
       Files.write(directory.resolve("fleet/inventory.yaml"), Json.toBytes(Map.of("hosts", agents)));
     }
 
-    startNight("out").awaitExit(0);
+    startNamedNight("out", ID).awaitExit(0);
   }
 
   @ParameterizedTest
@@ -231,7 +233,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     List<Endpoint> uninformed = fleet.listAgents().subList(0, 6);
     uninformed.forEach(fleet::disconnectAgent);
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController controller = awaitNextController();
     first.waitUntil(() -> fixture.readStatus("out").contains(": load"));
     first.killProcess();
@@ -245,21 +247,39 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
       fleet.reconnectAgent(agent);
     }
 
-    String stderr =
-        fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5).readStderr();
+    String stderr = startCollection("out", ID).awaitExit(5).readStderr();
 
-    Runnable assertion = () -> assertThat(stderr).contains(controller.getPlan().attemptId());
-    if (stateLost) {
-      KnownIssue.expectFailure("rebuild-without-any-copy", assertion);
-    } else {
-      assertion.run();
+    assertThat(stderr).contains(stateLost ? "have not replied" : controller.getPlan().attemptId());
+    assertThat(listScope(readReport(5, "out"), "unsealed_ids")).containsExactly(ID);
+
+    for (Endpoint agent : fleet.listAgents().subList(6, 12)) {
+      fleet.reconnectAgent(agent);
     }
+    startCollection("out", ID).awaitExit(3);
+    assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
+  }
+
+  @Test
+  void chosenIdNeedsHalfOfTheAgentsAndIsSealedBesideADeadOne() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    List<Endpoint> unreachable = fleet.listAgents().subList(0, 7);
+    unreachable.forEach(fleet::disconnectAgent);
+
+    assertThat(startCollection("out", ID).awaitExit(2).readStderr())
+        .contains("only 5 of 12 agents");
+    assertThat(directory.resolve("out")).doesNotExist();
+
+    for (Endpoint agent : unreachable.subList(0, 2)) {
+      fleet.reconnectAgent(agent);
+    }
+    runCleanNight("out");
+    assertThat(getAnswer(readReport(0, "out"))).isEqualTo("yes");
   }
 
   @Test
   void attemptOnAgentsThatLeftTheInventoryIsPendingAndBlocksNoLaterNight() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess monday = startNight("disk/monday");
+    LossmeterProcess monday = startNamedNight("disk/monday", ID);
     SimulatedController controller = awaitNextController();
     monday.killProcess();
     deleteDirectory("disk");
@@ -268,13 +288,15 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     Files.write(
         directory.resolve("fleet/inventory.yaml"), Json.toBytes(Map.of("hosts", remaining)));
 
-    LossmeterProcess tuesday = fixture.startCampaign("disk/tuesday", "--resume", "--deadline=1s");
+    LossmeterProcess tuesday = startCollection("disk/tuesday", ID);
     assertThat(tuesday.awaitExit(5).readStderr()).contains(controller.getPlan().attemptId());
     assertThat(fixture.readVerifiedResult("disk/tuesday").trials().get(0).pending()).isTrue();
 
     LossmeterProcess wednesday = startNight("disk/wednesday");
     awaitNextController().finishAttempt(0);
     wednesday.awaitExit(0);
+    assertThat(getAnswer(readReport(0, "disk/wednesday"))).isEqualTo("not_yet");
+    assertThat(getAnswer(readReport(0, "disk/wednesday", "--exclude=" + ID))).isEqualTo("yes");
   }
 
   @ParameterizedTest
@@ -307,15 +329,15 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void onlyALaterCopyEndsThePendingTrialsOfAKilledCampaign() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    startCollection("out", ID).awaitExit(5);
     copyDirectory("out", "earlier");
-    LossmeterProcess first = startNight("out");
+    LossmeterProcess first = startNamedNight("out", ID);
     SimulatedController controller = awaitNextController();
     first.waitUntil(() -> fixture.readStatus("out").contains("1 running"));
     first.killProcess();
     controller.finishAttempt(0);
     Files.move(directory.resolve("out"), directory.resolve("killed"));
-    fixture.startCampaign("out", "--resume", "--deadline=1s").awaitExit(5);
+    startCollection("out", ID).awaitExit(5);
 
     assertThat(fixture.runCommand(5, "report", "out", "killed", "--bound=96%"))
         .contains("Profile safe: yes");
@@ -327,27 +349,31 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   }
 
   @Test
-  void backupFromBeforeALossIsNotResumed() throws Exception {
+  void backupFromBeforeALossFetchesItOrIsNotResumed() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    startCollection("out", ID).awaitExit(5);
     copyDirectory("out", "backup");
+    copyDirectory("out", "second-backup");
     LossmeterProcess campaign = startNight("out");
     awaitNextController().finishAttempt(7);
     campaign.awaitExit(3);
 
-    assertThat(
-            fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(2).readStderr())
+    startNight("backup").awaitExit(3);
+
+    assertThat(fixture.readVerdicts("backup")).containsExactly(List.of(Verdict.LOSS));
+    fleet.restartAgents(/* keepFiles= */ false);
+    assertThat(startNight("second-backup").awaitExit(2).readStderr())
         .contains("lost 7 acknowledged writes");
   }
 
   @Test
   void backupWithoutTheStateDirectoryIsPendingUntilEveryAgentHasReplied() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    fixture.startCampaign("out", "--deadline=1s").awaitExit(5);
+    startCollection("out", ID).awaitExit(5);
     copyDirectory("out", "backup");
     List<Endpoint> staleAgents = fleet.listAgents().subList(0, 6);
     staleAgents.forEach(fleet::disconnectAgent);
-    LossmeterProcess original = startNight("out");
+    LossmeterProcess original = startNamedNight("out", ID);
     awaitNextController().finishAttempt(7);
     original.awaitExit(3);
     deleteDirectory("out");
@@ -357,7 +383,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
       fleet.reconnectAgent(agent);
     }
 
-    LossmeterProcess restored = startNight("backup");
+    LossmeterProcess restored = startNamedNight("backup", ID);
     awaitNextController().finishAttempt(0);
 
     assertThat(restored.awaitExit(5).readStderr()).contains("have not replied");
@@ -367,7 +393,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void copyWithoutAGenerationIsPendingUntilAnotherCountsItsUnlistedAttempts() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess campaign = startNight("out");
+    LossmeterProcess campaign = startNamedNight("out", ID);
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(0);
     Files.delete(directory.resolve("out/progress.json"));
@@ -407,7 +433,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     String campaignId = fixture.readCampaignId("out");
     deleteDirectory("out");
 
-    LossmeterProcess second = startNight("out");
+    LossmeterProcess second = startNamedNight("out", ID);
     second.waitUntil(() -> Files.exists(directory.resolve("out/identity.json")));
     assertThat(fixture.readCampaignId("out")).isEqualTo(campaignId);
     awaitNextController().finishAttempt(0);
@@ -415,6 +441,5 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     second.awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS), List.of(Verdict.INVALID, Verdict.ZERO_LOSS));
-    assertThat(fleet.countStoredAttempts()).isZero();
   }
 }

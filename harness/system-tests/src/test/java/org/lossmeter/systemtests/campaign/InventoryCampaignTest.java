@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
-import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.settings.ProcessPlan;
@@ -40,7 +40,6 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     assertThat(campaign.awaitExit(5).readStderr()).contains(unreachable + " is unreachable");
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(INVALID, INVALID), List.of(INVALID, ZERO_LOSS));
-    assertThat(fleet.countStoredAttempts()).isZero();
   }
 
   @Test
@@ -100,10 +99,10 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     fleet.awaitControllers(1).get(0).finishAttempt(7);
     SimulatedController running = fleet.awaitControllers(2).get(1);
     running.awaitStart();
-    assertThat(fixture.startCampaign("new").awaitExit(2).readStderr()).contains("another run");
-
-    Files.createDirectories(directory.resolve("new"));
-    LossmeterProcess successor = fixture.startCampaign("new", "--resume");
+    String campaignId = fixture.readCampaignId("old");
+    assertThat(fixture.startCampaign("new", "--resume").awaitExit(2).readStderr())
+        .contains("another run", "--id " + campaignId);
+    LossmeterProcess successor = fixture.startCampaign("new", "--id=" + campaignId);
     assertThat(old.awaitExit(1).readStderr()).contains("newer coordinator");
     running.finishAttempt(0);
     fleet.awaitControllers(3).get(2).finishAttempt(0);
@@ -113,8 +112,9 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
         .containsExactly(List.of(LOSS), List.of(ZERO_LOSS), List.of(ZERO_LOSS));
     CampaignResult result = fixture.readVerifiedResult("new");
     assertThat(result.totals().counts().lost()).isEqualTo(7);
-    assertThat(result.campaigns())
-        .isEqualTo(CampaignFiles.read(directory.resolve("old")).campaigns());
+    assertThat(CampaignIdentity.readFrom(directory.resolve("new")))
+        .isEqualTo(CampaignIdentity.readFrom(directory.resolve("old")));
+    assertThat(result.scope().includedIds()).containsExactly(campaignId);
   }
 
   @Test
@@ -170,7 +170,6 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     first.awaitExit(0);
     fleet.stopAttempts();
     fleet.reconnectAgent(unreachable);
-    assertThat(fleet.countStoredAttempts()).isOne();
 
     LossmeterProcess second = fixture.startCampaign("second", "--resume");
     second.awaitStderr("Starting campaign");
@@ -228,9 +227,7 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     assertThat(campaign.readStderr()).contains("Stopped by the campaign's deadline");
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(INVALID), List.of(INVALID), List.of());
-    assertThat(fleet.countStoredAttempts()).isPositive();
-    fixture.startCampaign("next", "--resume", "--deadline=1s").awaitExit(5);
-    assertThat(fleet.countStoredAttempts()).isZero();
+    assertThat(fixture.readVerifiedResult("out").scope().unsealedIds()).isEmpty();
   }
 
   @Test

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.BuildInfo;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.process.Commands;
@@ -113,10 +112,39 @@ class LocalCampaignTest {
 
     // Another machine or account has its own state directory.
     FileUtils.deleteDirectory(directory.resolve("state").toFile());
-    String stderr =
-        fixture.startCampaign("backup", "--resume", "--deadline=1s").awaitExit(5).readStderr();
-    KnownIssue.expectFailure(
-        "backup-on-another-machine", () -> assertThat(stderr).contains("cannot resume"));
+    assertThat(fixture.startCampaign("backup", "--resume").awaitExit(3).readStderr())
+        .contains("may be a backup");
+    assertThat(fixture.readVerifiedResult("backup").scope().unsealedIds()).hasSize(1);
+  }
+
+  @Tag("extended")
+  @Test
+  void backupGivesNoYesOnAnotherMachine() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "5s");
+    fixture.startCampaign("backup", "--deadline=1s", "--id=night").awaitExit(5);
+    FileUtils.deleteDirectory(directory.resolve("state").toFile());
+
+    for (int runCount = 0; runCount < 2; runCount++) {
+      assertThat(fixture.startCampaign("backup", "--resume").awaitExit(0).readStderr())
+          .contains("may be a backup");
+    }
+
+    assertThat(fixture.runCommand(5, "report", "backup", "--bound=96%", "--require=yes"))
+        .contains("Profile safe: not yet", "night/2");
+  }
+
+  @Test
+  void idNamesOneCampaign() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD + "5s");
+    fixture.startCampaign("out", "--deadline=1s", "--id=2027-01-09").awaitExit(5);
+
+    assertThat(fixture.readCampaignId("out")).isEqualTo("2027-01-09");
+    assertThat(fixture.startCampaign("out", "--id=other").awaitExit(2).readStderr())
+        .contains("holds campaign 2027-01-09");
+    assertThat(fixture.startCampaign("lost", "--id=2027-01-09").awaitExit(2).readStderr())
+        .contains("cannot be rebuilt without agents");
+    assertThat(fixture.startCampaign("new", "--id=../night").awaitExit(2).readStderr())
+        .contains("--id is '../night'");
   }
 
   @Test

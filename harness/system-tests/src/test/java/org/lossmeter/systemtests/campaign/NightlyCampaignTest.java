@@ -2,22 +2,19 @@ package org.lossmeter.systemtests.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.CampaignManifestStore;
+import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.InvalidityRules;
@@ -41,36 +38,50 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
       tuesday.awaitExit(5);
     }
 
-    runCleanNight("wednesday");
+    runUnnamedNight("wednesday");
     assertThat(fixture.readCampaignId("wednesday"))
         .isNotIn(fixture.readCampaignId("monday"), fixture.readCampaignId("tuesday"));
-    runCleanNight("tuesday");
+    String tuesdayId = fixture.readCampaignId("tuesday");
+    JsonNode report = readReport(5, "monday", "wednesday", "--require=yes");
+    assertThat(getAnswer(report)).isEqualTo("not_yet");
+    assertThat(listScope(report, "missing_ids")).containsExactly(tuesdayId);
+    for (String[] arguments :
+        List.of(
+            new String[] {"monday", "wednesday", "--require=yes", "--exclude=" + tuesdayId},
+            new String[] {
+              "monday", "tuesday", "wednesday", "--require=yes", "--exclude=" + tuesdayId
+            })) {
+      assertThat(listScope(readReport(0, arguments), "excluded_ids")).containsExactly(tuesdayId);
+    }
+
+    runUnnamedNight("tuesday");
 
     assertThat(fixture.readVerdicts("tuesday"))
         .containsExactly(List.of(Verdict.INVALID, Verdict.ZERO_LOSS));
     assertThat(fixture.readVerdicts("wednesday")).containsExactly(List.of(Verdict.ZERO_LOSS));
-    assertThat(directory).isDirectoryNotContaining("glob:**/.lossmeter-*");
-    assertThat(fleet.countStoredAttempts()).isZero();
+    assertThat(
+            listScope(
+                readReport(0, "monday", "tuesday", "wednesday", "--require=yes"), "included_ids"))
+        .hasSize(3);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "moved,false,true",
-    "deleted,true,true",
-    "deleted,false,false",
-    "deleted after a hard-link backup,false,false",
-    "disk lost,true,false"
-  })
-  void archivedNightIsNotTakenForOneThatLostItsDisk(
-      String event, boolean deadlinePassed, boolean expectedNew) throws Exception {
-    fixture.writeCampaign(1, 0, LOAD);
+  @ValueSource(
+      strings = {
+        "moved",
+        "deleted",
+        "deleted after a hard-link backup",
+        "parent moved",
+        "parent deleted"
+      })
+  void onlyItsIdSelectsANightWhoseDirectoryIsGone(String event) throws Exception {
+    fixture.writeCampaign(2, 0, LOAD);
     LossmeterProcess tuesday = startNight("nights/tuesday");
+    awaitNextController().finishAttempt(7);
     awaitNextController();
     tuesday.getHandle().destroy();
-    tuesday.awaitExit(5);
-    if (deadlinePassed) {
-      backdateMarkers(fixture.readCampaignId("nights/tuesday"), "deadline_millis", 1);
-    }
+    tuesday.awaitExit(3);
+    String tuesdayId = fixture.readCampaignId("nights/tuesday");
     switch (event) {
       case "moved" -> Files.move(directory.resolve("nights/tuesday"), directory.resolve("archive"));
       case "deleted" -> deleteDirectory("nights/tuesday");
@@ -79,6 +90,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
             directory.resolve("backup.json"), directory.resolve("nights/tuesday/identity.json"));
         deleteDirectory("nights/tuesday");
       }
+      case "parent moved" -> Files.move(directory.resolve("nights"), directory.resolve("archive"));
       default -> deleteDirectory("nights");
     }
 
@@ -86,7 +98,8 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
         fixture.startCampaign("nights/wednesday", "--resume", "--deadline=1s");
 
     assertThat(wednesday.awaitExit(5).readStderr())
-        .contains(expectedNew ? "Starting campaign" : "Resuming the campaign");
+        .contains("Starting campaign", "Campaign " + tuesdayId + " is unsealed");
+    startCollection("rebuilt", tuesdayId).awaitExit(3);
   }
 
   @Test
@@ -96,11 +109,11 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     awaitNextController();
     monday.getHandle().destroy();
     monday.awaitExit(5);
-    fleet.failCallsEverywhere("listCampaignManifests");
+    fleet.failCallsEverywhere("listCampaigns", "listCampaignManifests");
 
     LossmeterProcess tuesday = fixture.startCampaign("tuesday", "--resume", "--deadline=1s");
 
-    assertThat(tuesday.awaitExit(5).readStderr()).contains("Starting campaign");
+    assertThat(tuesday.awaitExit(5).readStderr()).contains("Starting campaign", "is unsealed");
   }
 
   @Test
@@ -108,7 +121,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     fixture.startCampaign("night", "--deadline=1s").awaitExit(5);
 
-    assertThat(new CampaignManifestStore(directory.resolve("fleet/agent-0")).listAllManifests())
+    assertThat(new CampaignManifestStore(directory.resolve("fleet/agent-0")).listManifests())
         .singleElement()
         .satisfies(marker -> assertThat(marker.inventory()).isEmpty());
   }
@@ -127,7 +140,9 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     LossmeterProcess later = fixture.startCampaign("night", "--resume", "--deadline=1s");
 
-    assertThat(later.awaitExit(5).readStderr()).contains("Starting campaign", "another inventory");
+    assertThat(later.awaitExit(5).readStderr())
+        .contains("Starting campaign")
+        .doesNotContain("is unsealed");
     assertThat(fixture.readVerifiedResult("night").trials()).noneMatch(TrialSummary::pending);
   }
 
@@ -139,7 +154,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     String[] report = {"report", "monday", "tuesday", "--bound=96%"};
 
     // A coordinator creates these entries in this order.
-    for (String name : List.of("", ".lock", "identity.json", "trials", "marker.json")) {
+    for (String name : List.of("", ".lock", "identity.json", "trials", "manifest.json")) {
       Files.copy(directory.resolve("template/" + name), directory.resolve("tuesday/" + name));
       assertThat(fixture.runCommand(5, report))
           .contains("Profile safe: not yet", "tuesday has no campaign.json yet");
@@ -215,12 +230,13 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     SimulatedController controller = awaitNextController();
     fleet.failCallsEverywhere("storeCampaignManifest", "deleteAttempt");
     controller.finishAttempt(0);
-    assertThat(monday.awaitExit(0).readStderr()).contains("No agent recorded the end");
+    monday.awaitExit(0);
     fleet.failCallsEverywhere();
 
     assertThat(
             fixture.startCampaign("tuesday", "--resume", "--deadline=1s").awaitExit(5).readStderr())
-        .contains("Starting campaign");
+        .contains("Starting campaign")
+        .doesNotContain("is unsealed");
   }
 
   @Test
@@ -231,27 +247,23 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     fixture.startCampaign("night", "--resume", "--deadline=1s").awaitExit(5);
 
     assertThat(fixture.readCampaignId("night")).isNotEqualTo(fixture.readCampaignId("archive"));
-    assertThat(fleet.countStoredAttempts()).isZero();
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "disk,disk/night,true,3",
-    "disk,other,true,3",
-    "disk/night,disk/night,true,5",
-    "disk/night,disk/night,false,5",
-    "disk,disk/night,false,5",
-    "disk,disk/next,false,5"
-  })
-  void nightThatReachedItsDeadlineIsRebuiltOnlyAfterTheLossOfItsDisk(
-      String deleted, String output, boolean outputExists, int expectedExitCode) throws Exception {
+  @ValueSource(booleans = {true, false})
+  void nightThatReachedItsDeadlineIsRebuiltAfterALaterNightAtItsPath(boolean outputExists)
+      throws Exception {
     runNightUntilDeadline("disk/night", 7);
-    deleteDirectory(deleted);
+    String campaignId = fixture.readCampaignId("disk/night");
+    deleteDirectory("disk");
     if (outputExists) {
-      Files.createDirectories(directory.resolve(output));
+      Files.createDirectories(directory.resolve("disk/night"));
     }
 
-    fixture.startCampaign(output, "--resume", "--deadline=1s").awaitExit(expectedExitCode);
+    fixture.startCampaign("disk/night", "--resume", "--deadline=1s").awaitExit(5);
+
+    startCollection("rebuilt", campaignId).awaitExit(3);
+    assertThat(fixture.readVerifiedResult("rebuilt").totals().lossBounds().lower()).isEqualTo(7);
   }
 
   @ParameterizedTest
@@ -269,64 +281,32 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void nightWhoseParentWasArchivedIsNotContinued(boolean sameFileSystem) throws Exception {
+  @ValueSource(ints = {0, 7})
+  void agentsKeepSevenSealedNightsAndTheManifestsOfOlderOnes(int lostCount) throws Exception {
+    int expectedExitCode = lostCount > 0 ? 3 : 0;
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess tuesday = startNight("nights/tuesday");
-    awaitNextController();
-    tuesday.getHandle().destroy();
-    tuesday.awaitExit(5);
-    if (sameFileSystem) {
-      Files.move(directory.resolve("nights"), directory.resolve("archive"));
-    } else {
-      copyDirectory("nights", "archive");
-      deleteDirectory("nights");
+    LossmeterProcess first = startNamedNight("first", "first");
+    awaitNextController().finishAttempt(lostCount);
+    first.awaitExit(expectedExitCode);
+    int copiesPerNight = fleet.countStoredAttempts();
+    List<CampaignSeal> expectedSeals =
+        fixture.readVerifiedResult("first").campaigns().get(0).seals();
+
+    startCollection("rebuilt", "first").awaitExit(expectedExitCode);
+    assertThat(fixture.readVerifiedResult("rebuilt").campaigns().get(0).seals())
+        .isEqualTo(expectedSeals);
+
+    for (int number = 1; number <= 7; number++) {
+      assertThat(fleet.countStoredAttempts()).isEqualTo(number * copiesPerNight);
+      runCleanNight("night-" + number, lostCount > 0 ? 5 : 0);
     }
 
-    String stderr =
-        fixture
-            .startCampaign("nights/wednesday", "--resume", "--deadline=1s")
-            .awaitExit(5)
-            .readStderr();
-
-    Runnable assertion = () -> assertThat(stderr).contains("Starting campaign");
-    if (sameFileSystem) {
-      assertion.run();
-    } else {
-      KnownIssue.expectFailure("archived-parent", assertion);
-    }
+    assertThat(fleet.countStoredAttempts()).isEqualTo(7 * copiesPerNight);
+    assertThat(startNamedNight("evicted", "first").awaitExit(2).readStderr())
+        .contains(lostCount > 0 ? "lost 7 acknowledged writes" : "was sealed at");
   }
 
-  @ParameterizedTest
-  @CsvSource({"7,4,true", "7,6,false", "0,0,true"})
-  void rebuildOfALaterNightKeepsAnEarlierOne(int lostCount, int ageDays, boolean expectedRetained)
-      throws Exception {
-    runNightUntilDeadline("disk/monday", lostCount);
-    String expectedId = fixture.readCampaignId("disk/monday");
-    backdateMarkers(expectedId, "generation", ageDays);
-    LossmeterProcess tuesday = startNight("disk/tuesday");
-    awaitNextController();
-    tuesday.getHandle().destroy();
-    tuesday.awaitExit(5);
-    deleteDirectory("disk");
-    Files.createDirectories(directory.resolve("disk/tuesday"));
-    fixture.startCampaign("disk/tuesday", "--resume", "--deadline=1s").awaitExit(5);
-    Files.createDirectories(directory.resolve("disk/monday"));
-
-    fixture
-        .startCampaign("disk/monday", "--resume", "--deadline=1s")
-        .awaitExit(expectedRetained && lostCount > 0 ? 3 : 5);
-
-    String actualId = fixture.readCampaignId("disk/monday");
-    Runnable assertion = () -> assertThat(actualId).isEqualTo(expectedId);
-    if (expectedRetained) {
-      assertion.run();
-    } else {
-      KnownIssue.expectFailure("expired-night-not-rebuilt", assertion);
-    }
-  }
-
-  private void runCleanNight(String output) throws IOException {
+  private void runUnnamedNight(String output) throws IOException {
     LossmeterProcess campaign = startNight(output);
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(0);
@@ -341,22 +321,5 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
     night.getHandle().destroy();
     night.awaitExit(expectedExitCode);
     fixture.startCampaign(output, "--resume", "--deadline=1s").awaitExit(expectedExitCode);
-  }
-
-  /** Moves the epoch time {@code property} in each agent's marker back by {@code dayCount}. */
-  private void backdateMarkers(String campaignId, String property, int dayCount)
-      throws IOException {
-    List<String> stores = new ArrayList<>(List.of("state/lossmeter"));
-    for (int index = 0; index < fleet.listAgents().size(); index++) {
-      stores.add("fleet/agent-" + index);
-    }
-    for (String store : stores) {
-      Path file = directory.resolve(store + "/campaigns/" + campaignId + ".json");
-      ObjectNode marker = Json.fromBytes(Files.readAllBytes(file), ObjectNode.class);
-      marker.put(
-          property,
-          marker.path(property).asLong(Long.MAX_VALUE) - Duration.ofDays(dayCount).toMillis());
-      Files.write(file, Json.toBytes(marker));
-    }
   }
 }

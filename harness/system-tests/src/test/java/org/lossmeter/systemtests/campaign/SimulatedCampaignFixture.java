@@ -1,11 +1,15 @@
 package org.lossmeter.systemtests.campaign;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.Json;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** A real coordinator that schedules simulated trials. */
@@ -32,6 +36,44 @@ abstract class SimulatedCampaignFixture {
   /** Runs the manual's nightly command. */
   LossmeterProcess startNight(String output) throws IOException {
     return fixture.startCampaign(output, "--deadline=8h", "--resume", "--parallel=1");
+  }
+
+  /** Runs the nightly command with an ID, which also rebuilds a lost directory. */
+  LossmeterProcess startNamedNight(String output, String campaignId) throws IOException {
+    return fixture.startCampaign(output, "--deadline=8h", "--id=" + campaignId, "--parallel=1");
+  }
+
+  /** Starts no trial, but collects the attempts of the campaign and seals it. */
+  LossmeterProcess startCollection(String output, String campaignId) throws IOException {
+    return fixture.startCampaign(output, "--deadline=1s", "--id=" + campaignId);
+  }
+
+  void runCleanNight(String output) throws IOException {
+    runCleanNight(output, 0);
+  }
+
+  /** The night is inconclusive if its agents know of a loss with the same settings. */
+  void runCleanNight(String output, int expectedExitCode) throws IOException {
+    LossmeterProcess campaign = startNamedNight(output, Path.of(output).getFileName().toString());
+    awaitNextController().finishAttempt(0);
+    campaign.awaitExit(expectedExitCode);
+  }
+
+  /** Returns the JSON report on {@code arguments}, for a bound that one clean round meets. */
+  JsonNode readReport(int expectedExitCode, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of("report", "--bound=96%", "--format=json"));
+    command.addAll(List.of(arguments));
+    return Json.getMapper()
+        .readTree(
+            new LossmeterProcess(directory, command).awaitExit(expectedExitCode).readStdout());
+  }
+
+  static String getAnswer(JsonNode report) {
+    return report.at("/profiles/0/answer").asText();
+  }
+
+  static List<String> listScope(JsonNode report, String name) {
+    return report.requiredAt("/scope/" + name).valueStream().map(JsonNode::asText).toList();
   }
 
   SimulatedController awaitNextController() {

@@ -132,6 +132,8 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
     Path attempt = fixture.findFirstAttempt("out");
     Files.delete(attempt.resolve("recording/SHA256SUMS"));
     Files.delete(attempt.resolve("result.json"));
+    // An agent would deliver the recording again.
+    fleet.restartAgents(/* keepFiles= */ false);
     assertRefused("out", "is damaged");
     assertThat(attempt.resolve("recording/outcomes.csv")).content().contains("acknowledged");
   }

@@ -11,13 +11,17 @@ import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.report.AttemptReader;
+import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.result.TrialSummary;
 
-/** Detects copies of a campaign that predate a finding in the {@link StateDirectory}. */
-public final class BackupCheck {
-  private BackupCheck() {}
+/**
+ * Detects copies of a campaign that predate a finding or a follow-up in the {@link StateDirectory}.
+ */
+public final class StaleCopyCheck {
+  private StaleCopyCheck() {}
 
   /**
    * Returns one line for each finding that neither {@code trials} nor their {@code
@@ -27,8 +31,7 @@ public final class BackupCheck {
       throws IOException {
     KnownFindings known = new KnownFindings();
     for (String campaignId : TrialSummary.listCampaignIds(trials)) {
-      StateDirectory.findManifest(campaignId)
-          .ifPresent(manifest -> manifest.findings().forEach(known::addFinding));
+      StateDirectory.findManifest(campaignId).ifPresent(known::addManifest);
     }
     Map<String, CampaignManifest.Finding> omitted =
         known.listOmitted(TrialSummary.listAttempts(trials));
@@ -48,6 +51,20 @@ public final class BackupCheck {
                         KnownFindings.describeFinding(finding),
                         StateDirectory.findPath())));
     return problems;
+  }
+
+  /** Returns one line for each unsealed follow-up of {@code result}'s campaigns that it lacks. */
+  public static List<String> listOmittedFollowUps(CampaignResult result) {
+    return result.campaigns().stream()
+        .flatMap(campaign -> StateDirectory.findManifest(campaign.campaignId()).stream())
+        .filter(CampaignManifest::open)
+        .map(manifest -> CampaignSeal.formatNextId(manifest.campaignId(), manifest.seals()))
+        .filter(campaignId -> !result.scope().includedIds().contains(campaignId))
+        .map(
+            campaignId ->
+                "follow-up campaign %s is unsealed according to %s, but this copy of the campaign lacks it; use a later copy"
+                    .formatted(campaignId, StateDirectory.findPath()))
+        .toList();
   }
 
   /** A running campaign's files, and a killed one's, may be newer than its result or manifest. */

@@ -1,0 +1,114 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.fleet.Replies;
+import org.lossmeter.coordinator.fleet.StoredAttempt;
+
+/** Finds the campaign that an ID names, for an output directory that holds none. */
+public final class CampaignLookup {
+  private CampaignLookup() {}
+
+  /**
+   * Registers {@code fresh} as a campaign without an inventory, and returns its first manifest.
+   *
+   * @throws UsageException if its ID is in use
+   */
+  public static CampaignManifest createLocalCampaign(CampaignIdentity fresh) {
+    StateDirectory.findManifest(fresh.campaignId())
+        .filter(
+            manifest ->
+                manifest.isNewerThan(fresh.createManifest())
+                    || !fresh.matchesLabels(manifest.labels()))
+        .ifPresent(
+            manifest -> {
+              throw new UsageException(
+                  "campaign %s exists according to %s, and cannot be rebuilt without agents; %s, or choose another --id"
+                      .formatted(
+                          fresh.campaignId(),
+                          StateDirectory.findPath(),
+                          manifest.inventory().isEmpty()
+                              ? "pass its directory as --output"
+                              : "pass its --inventory"));
+            });
+    StateDirectory.tryMergeManifest(fresh.createManifest());
+    return fresh.createManifest();
+  }
+
+  /**
+   * Returns the campaign with the ID of {@code fresh} that the agents, their {@code attempts} or
+   * the state directory know.
+   *
+   * @throws UsageException if it has another plan, or ran without an inventory
+   */
+  public static Optional<CampaignIdentity> findCampaign(
+      Fleet fleet, CampaignIdentity fresh, Collection<StoredAttempt> attempts) {
+    Optional<CampaignManifest> local = StateDirectory.findManifest(fresh.campaignId());
+    if (local
+        .filter(manifest -> manifest.generation() > 0 && manifest.inventory().isEmpty())
+        .isPresent()) {
+      throw new UsageException(
+          "campaign %s ran without an inventory according to %s; choose another --id"
+              .formatted(fresh.campaignId(), StateDirectory.findPath()));
+    }
+    List<CampaignIdentity> known =
+        Stream.concat(
+                Stream.concat(
+                        local.stream(),
+                        AgentManifests.fetchCopies(fleet, fresh.campaignId())
+                            .values()
+                            .values()
+                            .stream()
+                            .flatMap(List::stream))
+                    .map(CampaignManifest::labels),
+                attempts.stream().map(attempt -> attempt.plan().labels()))
+            .map(CampaignIdentity::parseLabels)
+            .filter(identity -> identity.campaignId().equals(fresh.campaignId()))
+            .toList();
+    known.forEach(identity -> requireSamePlan(fresh, identity.planDigest()));
+    return known.stream().findFirst();
+  }
+
+  /**
+   * Registers {@code fresh} as a campaign on the agents, and returns its first manifest. Half of
+   * the inventory stores a chosen ID before its first attempt, so a majority that lacks the ID
+   * proves it new. Without that proof, the campaign stays unsealed until every agent has replied.
+   */
+  public static CampaignManifest createRemoteCampaign(
+      Fleet fleet, CampaignIdentity fresh, boolean requestedId) {
+    CampaignManifest manifest = fresh.createManifest().withInventory(fleet.listAgents());
+    if (requestedId) {
+      Replies<List<CampaignManifest>> replies =
+          AgentManifests.fetchCopies(fleet, fresh.campaignId());
+      requireHalfOfAgents(fleet, fresh, replies.values().size());
+      if (replies.values().size() <= replies.failures().size()
+          || !fresh.hasChosenId()
+          || replies.values().values().stream().anyMatch(copies -> !copies.isEmpty())) {
+        manifest = manifest.withUnlistedAgents(fleet.listAgents());
+      }
+    }
+    StateDirectory.tryMergeManifest(manifest);
+    return manifest;
+  }
+
+  static void requireHalfOfAgents(Fleet fleet, CampaignIdentity identity, int agentCount) {
+    if (2 * agentCount < fleet.listAgents().size()) {
+      throw new UsageException(
+          "only %s of %s agents can record campaign %s, and the others may already know that ID; restore them, or remove them from the inventory"
+              .formatted(agentCount, fleet.listAgents().size(), identity.campaignId()));
+    }
+  }
+
+  static void requireSamePlan(CampaignIdentity identity, String planDigest) {
+    if (!identity.planDigest().equals(planDigest)) {
+      throw new UsageException(
+          "campaign %s exists with other settings or another build of lossmeter; use those, or choose another --id"
+              .formatted(identity.campaignId()));
+    }
+  }
+}
