@@ -113,9 +113,7 @@ final class RunningAttempts implements AutoCloseable {
             queue
                 .getFindings()
                 .addMissingAcks(
-                    queue.getTrial(key.trialId()),
-                    key.attemptId(),
-lostCount, segmentCount);
+                    queue.getTrial(key.trialId()), key.attemptId(), lostCount, segmentCount);
           }
         });
   }
