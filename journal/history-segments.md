@@ -52,6 +52,21 @@ is judged for the last time, now that the restore has made every node reply, and
 the acks that earlier rounds lacked, so that a write counts once, and the number of present acks, which an unverified primary may
 have lacked. Older rows are still checked, because each read counts them and lists those that are missing.
 
+`benchmarks/run rounds` has 400 clients, each of which loses one write per round. These are CPU milliseconds, as the median and range of three
+runs on a 32-core machine that was overloaded. The figures for round 10 include JIT compilation.
+
+| Work | Round 10 | Round 100 | Round 1,000 |
+|---|---|---|---|
+| The checker on a new segment, with decoding | 41 (38 to 77) | 57 (51 to 66) | 30 (17 to 33) |
+| The rules on the whole history, which now run once, at the end | 82 (57 to 106) | 435 (271 to 578) | 4,608 (4,191 to 6,169) |
+| The controller's selection of the round's writes and rows | 2.8 (2.7 to 5.4) | 14 (13 to 14) | 82 (67 to 82) |
+
+The benchmark also showed that the rules on the whole history were quadratic. At round 1,000 they took 160 s, in one run. Carrying the counted
+writes from round to round gave 28 s, and no longer intersecting each read with all absent writes gave 4.6 s.
+
+The controller's share still grows, because a range set has no index and is decoded from its start. It also fetches the agents' events
+from their start in each round. An index would enlarge every set to save 0.3% of a core at the thousandth round of 27 s, so it was not built.
+
 `RunningFindingsTest` guards this by counting loaded segments and allocated bytes at rounds 10 and 1,000.
 
 ## Old and new side by side

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -31,10 +34,31 @@ class StoredConclusionTest {
   private static final Pattern EXEMPT =
       Pattern.compile("org\\.lossmeter\\.(recording\\.Invalidity|control\\.CampaignManifest).*");
 
+  private static final Path OBSERVED_FIELDS = Path.of("src/test/resources/observed-fields.txt");
+
   @Test
   void recordingsAndSegmentsHoldNoConclusion() {
     assertThat(listConclusionTypes(List.of(ArchitectureTest.CLASSES.get(Observations.class))))
         .isEmpty();
+  }
+
+  /**
+   * A conclusion can have any type, such as a list of the steps at which the primary was idle. So
+   * each field of an observation is listed once its author has confirmed that no rule decides it.
+   */
+  @Test
+  void everyRecordedFieldIsAListedObservation() throws IOException {
+    List<String> fields =
+        listReachableTypes(List.of(ArchitectureTest.CLASSES.get(Observations.class))).stream()
+            .map(ArchitectureTest.CLASSES::get)
+            .filter(type -> type.isRecord() && type.getName().contains(".recording."))
+            .flatMap(type -> Stream.of(type.reflect().getRecordComponents()))
+            .map(field -> field.getDeclaringRecord().getSimpleName() + "." + field.getName())
+            .toList();
+
+    assertThat(fields)
+        .as("%s must list each field, which must hold no result of a rule", OBSERVED_FIELDS)
+        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(OBSERVED_FIELDS));
   }
 
   /** A controller names the type of each ledger entry with a class literal. */
