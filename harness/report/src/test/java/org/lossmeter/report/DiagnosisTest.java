@@ -485,6 +485,28 @@ class DiagnosisTest {
     assertThat(findMechanisms("replication.mode=async")).isEqualTo("emptied_replica");
   }
 
+  /** {@link #NEW} is the first primary here, and an operator makes its successor follow it again. */
+  @Test
+  void reportsNoPromotionOfAPrimaryThatOnlyRestarted() {
+    roles.clear();
+    steps.clear();
+    addRole(0, NEW, NodeRole.PRIMARY, 0, "first");
+    addRole(0, OLD, NodeRole.REPLICA, 0, "first");
+    addRole(0, OTHER, NodeRole.REPLICA, 0, "first");
+    steps.add(SyntheticObservations.createKill(NEW, 10_000));
+    roles.add(RoleObservation.ofRole(10_100, NEW, NodeRole.UNREACHABLE));
+    addRole(15_000, OLD, NodeRole.PRIMARY, 0, "first");
+    addRole(20_000, NEW, NodeRole.PRIMARY, 0, "second");
+    addRole(20_100, OLD, NodeRole.REPLICA, 0, "first");
+    addAcks(OLD, 15_100, 20_050);
+    String[] overrides = {"database.type=redis", "failover.manager=sentinel", "replication.mode=async"};
+
+    assertThat(findMechanisms(overrides)).isEqualTo("restarted_primary");
+    assertThat(TrialText.format(analyzeTrial(overrides)))
+        .contains("The old primary database-2 restarted and was writable again.")
+        .doesNotContain("promoted");
+  }
+
   @Test
   void fixMeasuresAnAutomaticRateAgain() {
     failOver(10_000, "first");

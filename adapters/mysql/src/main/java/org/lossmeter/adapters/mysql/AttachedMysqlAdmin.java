@@ -99,12 +99,10 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
     return pool.runQuery(
         node,
         STATUS_TIMEOUT,
-        session ->
-            NodeStatus.ofRole(
-                node,
-                MysqlDialect.queryStartTime(session, flavor),
-                NodeControl.isWritable(session),
-                flavor.queryApplied(session).countTransactions()));
+        session -> {
+          NodeStatus status = NodeStatus.ofRole(node, MysqlDialect.queryStartTime(session, flavor), NodeControl.isWritable(session), flavor.queryApplied(session).countTransactions());
+          return status.primary() ? status.withOriginTerm(MysqlDialect.queryReplicaStarts(session)) : status;
+        });
   }
 
   @Override

@@ -150,6 +150,30 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
         : queryStartTime(session, flavor);
   }
 
+  @Override
+  public String queryOriginTerm(SqlSession session, TrialSettings settings) throws SQLException {
+    return settings.database().cluster() == null
+        ? Long.toString(NodeControl.queryControl(session).role().term())
+        : queryReplicaStarts(session);
+  }
+
+  /**
+   * Returns the equivalent of a term on an existing cluster: how often the process was told to
+   * start replication. The GTIDs of other servers do not qualify, because they change while a
+   * primary applies its backlog or follows a passive peer.
+   */
+  static String queryReplicaStarts(SqlSession session) throws SQLException {
+    long startCount = 0;
+    for (SqlRow counter :
+        session.queryRows(
+            BIG_SELECT_PREFIX
+                + "SHOW GLOBAL STATUS WHERE Variable_name IN"
+                + " ('Com_replica_start', 'Com_slave_start', 'Com_start_slave', 'Com_start_all_slaves')")) {
+      startCount += counter.getLong("Value");
+    }
+    return "replica-starts-" + startCount;
+  }
+
   static String queryStartTime(SqlSession session, Flavor flavor) throws SQLException {
     // The server derives both operands from the statement's start time, so the result is stable.
     return session.queryText(

@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -91,7 +93,7 @@ class AttachedMysqlTest {
       assertThat(status)
           .isEqualTo(
               NodeStatus.ofRole(
-                  NODE_1, initialStatus.processIdentity(), true, status.applied().offset()));
+                  NODE_1, initialStatus.processIdentity(), true, status.applied().offset()).withOriginTerm(initialStatus.originTerm()));
       assertThat(status.applied()).isGreaterThan(initialStatus.applied());
       await()
           .atMost(TIMEOUT)
@@ -100,6 +102,31 @@ class AttachedMysqlTest {
     }
     try (WriteClient client = adapter.createWriteClient(cluster.getContext())) {
       checkReadOnlyNodeRejects(client);
+    }
+  }
+
+  /** {@code read_only} closes no connection, so the rules must allow for a stale origin. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void demotionToAReplicaChangesTheOriginOfNewConnections(String type, @TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, type, "replication.mode=async");
+    AdapterContext context = cluster.createAttachedContext(getLogin(), "replication.mode=async");
+    String changeSource =
+        type.equals("mysql")
+            ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %d"
+            : "CHANGE MASTER TO MASTER_HOST = '%s', MASTER_PORT = %d";
+    Endpoint source = context.plan().getProcess(NODE_2).address();
+    try (ClusterObserver observer = Adapters.find(type).createClusterObserver(context)) {
+      observer.initializeCluster();
+
+      boolean stale =
+          OriginCheck.checkReelection(context, observer, NODE_1, () -> {
+                executeStatements(NODE_1, "SET GLOBAL read_only = ON", changeSource.formatted(source.host(), source.port()),
+                    "START REPLICA", "STOP REPLICA", "RESET REPLICA ALL", "SET GLOBAL read_only = OFF");
+                return null;
+              });
+
+      assertThat(stale).isTrue();
     }
   }
 

@@ -1,5 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -213,5 +216,13 @@ class MysqlFenceTest {
                               .size()),
               Integer.valueOf(count)::equals);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void reelectionEndsTheSessionsOfTheEarlierOrigin(String type, @TempDir Path parent) throws Exception {
+    cluster.startCluster(parent, type, "replication.mode=async");
+
+    assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isFalse();
   }
 }

@@ -1,5 +1,7 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.recording.Outcome.ACKNOWLEDGED;
 import static org.lossmeter.rules.trial.RoleHistoryTest.createTerm;
@@ -116,6 +118,24 @@ class PrimaryRulesTest {
     builder.observeRole(4_700, FIRST, NodeRole.REPLICA);
 
     assertBounds(2, 22, lost);
+  }
+
+  /** The restart's first acks precede its first poll, and its read lacks every earlier ack. */
+  @Test
+  void fastRestartThatAPollSeesLateIsCountedExactly() {
+    builder.successorOutcome = Outcome.UNANSWERED;
+    IdentitySet lost = builder.injectFault();
+    builder.addStep("restart", FIRST, 3_050);
+    builder.sendAcks(2, FIRST, "2", RoleObservation.INITIAL_ORIGIN_TERM);
+    builder.promoteNode(-1);
+    builder.roles.clear();
+    builder.observeRole(new RoleObservation(0, FIRST, NodeRole.PRIMARY, 0, "1", null, false));
+    builder.observeRole(new RoleObservation(3_900, FIRST, NodeRole.PRIMARY, 0, "2", null, false));
+    for (String kind : List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)) {
+      builder.events.add(new Event("worker-1", kind, FIRST, Map.of("new_connection", "true")).withMillis(3_800));
+    }
+
+    assertBounds(10, 10, lost);
   }
 
   @Test

@@ -59,6 +59,24 @@ class TriggersTest {
     assertThat(trial.agent.appliedMillis.get("second")).isBetween(16_025L, 16_050L);
   }
 
+  /** Sentinel demotes a restarted primary only after some seconds. */
+  @Test
+  void primaryThatRestartsBesideItsSuccessorIsNotTheCurrentOne() {
+    FakeTrial trial =
+        createTrial(
+            KILL,
+            "{action: wait, until: promotion}",
+            "{action: restart, target: primary}",
+            "{name: second, action: signal, signal: kill, target: current-primary, trigger: rejoin}");
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(14_000, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+    trial.runAt(24_025, () -> trial.cluster.setReplica("database-1", 2, "database-3"));
+    trial.electAt(27_000, "database-2", 3);
+
+    assertThat(trial.runRound().steps().get(3).targets()).containsExactly("database-3");
+    assertThat(trial.agent.appliedMillis.get("second")).isBetween(24_025L, 24_050L);
+  }
+
   @Test
   void caughtUpTriggerWaitsForTheRestartedNode() {
     FakeTrial trial =
