@@ -9,7 +9,7 @@ The round had bounds of 1 to 271 and `unread_primary`. The bounds hold the true 
 which needs `failover.require_quorum`. With that check disabled, the seed satisfies every invariant. So does campaign
 seed 130,089, which fails in the same way.
 
-**State.** Open as `late-ack-without-quorum`, with an expected failure in `ShortSimulationTest`. Without a quorum, a manager that reaches only the silent
+**State.** Fixed by [ack origins](ack-origins.md), because the old evidence could not decide. Without a quorum, a manager that reaches only the silent
 node can elect it in the same process, and leaves no term on any other node. Polls and ack events are then the same as in this seed. Each further
 source of evidence was checked against the seed's recording or the code, and no rule was built:
 

@@ -490,16 +490,16 @@ class DiagnosisTest {
   void reportsNoPromotionOfAPrimaryThatOnlyRestarted() {
     roles.clear();
     steps.clear();
-    addRole(0, NEW, NodeRole.PRIMARY, 0, "first");
-    addRole(0, OLD, NodeRole.REPLICA, 0, "first");
-    addRole(0, OTHER, NodeRole.REPLICA, 0, "first");
+    addRole(0, NEW, NodeRole.PRIMARY, 1, "first");
+    addRole(0, OLD, NodeRole.REPLICA, 1, "first");
+    addRole(0, OTHER, NodeRole.REPLICA, 1, "first");
     steps.add(SyntheticObservations.createKill(NEW, 10_000));
     roles.add(RoleObservation.ofRole(10_100, NEW, NodeRole.UNREACHABLE));
-    addRole(15_000, OLD, NodeRole.PRIMARY, 0, "first");
-    addRole(20_000, NEW, NodeRole.PRIMARY, 0, "second");
-    addRole(20_100, OLD, NodeRole.REPLICA, 0, "first");
+    addRole(15_000, OLD, NodeRole.PRIMARY, 2, "first");
+    addRole(20_000, NEW, NodeRole.PRIMARY, 1, "second");
+    addRole(20_100, OLD, NodeRole.REPLICA, 2, "first");
     addAcks(OLD, 15_100, 20_050);
-    String[] overrides = {"database.type=redis", "failover.manager=sentinel", "replication.mode=async"};
+    String[] overrides = {"failover.restart_as_primary=true", "replication.mode=async"};
 
     assertThat(findMechanisms(overrides)).isEqualTo("restarted_primary");
     assertThat(TrialText.format(analyzeTrial(overrides)))

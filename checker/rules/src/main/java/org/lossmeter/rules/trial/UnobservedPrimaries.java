@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.observation.RoleObservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -29,14 +30,13 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
     List<AckOrigin> unobserved = listUnobservedOrigins();
     for (AckOrigin origin : timeline.listOrigins()) {
       boolean identified = timeline.identifiesProcess(origin);
-      if (getHistory().listNodes().contains(origin.node())
-          && (unobserved.contains(origin)
-              || (!identified
-                  && !timeline.listSenders(origin).isEmpty()
-                  && mayHideProcess(origin)))) {
-        candidates.add(
-            new Candidate(
-                ReasonDetail.UNOBSERVED_PRIMARY, origin.node(), acks.getAcks(origin), identified));
+      boolean hidden =
+          timeline.listSenders(origin).isEmpty()
+              ? unobserved.contains(origin)
+              : hasAckAfterDemotion(origin) || (!identified && mayHideProcess(origin));
+      if (hidden && getHistory().listNodes().contains(origin.node())) {
+        boolean certain = identified && timeline.listSenders(origin).isEmpty();
+        candidates.add(new Candidate(ReasonDetail.UNOBSERVED_PRIMARY, origin.node(), acks.getAcks(origin), certain));
       }
     }
     if (!acks.unattributed.isEmpty()) {
@@ -75,6 +75,16 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
     if (hasLongGap()) {
       candidates.add(new Candidate(ReasonDetail.HIDDEN_PRIMARY, "", acks.unattributed, false));
     }
+  }
+
+  /** Returns whether a stale {@code origin} has acks of a promotion after its last observed one. */
+  private boolean hasAckAfterDemotion(AckOrigin origin) {
+    List<RoleObservation> senders = acks.timeline.listSenders(origin);
+    long endMillis = getHistory().findContradictingReply(senders.get(senders.size() - 1)).orElse(Long.MAX_VALUE);
+    return !acks.timeline.identifiesElection(origin)
+        && streamSteps()
+            .filter(step -> step.startMillis() >= endMillis)
+            .anyMatch(step -> !acks.order.selectWritesAfter(acks.getAcks(origin), step).isEmpty());
   }
 
   /** Returns whether an origin without a process may have the acks of an unobserved primary. */

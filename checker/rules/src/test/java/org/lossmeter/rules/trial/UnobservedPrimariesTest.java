@@ -143,6 +143,19 @@ class UnobservedPrimariesTest {
     assertBounds(builder.reconcile(), 0, upper);
   }
 
+  /** {@link #FIRST} replies as a replica at 4,000 ms, and an idle connection keeps its origin. */
+  @ParameterizedTest
+  @CsvSource({"3999, 0", "4000, 21"})
+  void staleOriginHidesNoPromotionAfterAnObservedDemotion(long stepMillis, long upper) {
+    builder.origin = new AckOrigin(FIRST, "1", "replica-starts-0");
+    builder.faultAction = "link-stall";
+    builder.injectFault();
+    builder.addStep("heal", FIRST, stepMillis);
+    builder.sendAcks(1, FIRST, "1", "replica-starts-0");
+
+    assertBounds(builder.reconcile(), 0, upper);
+  }
+
   @Test
   void ackWithoutAProcessNeedsItsNodeToBeWritableAfterItsMarker() {
     builder.origin = new AckOrigin(FIRST, "", "after-marker-0");
