@@ -86,7 +86,7 @@ class UnobservedPrimarySimulationTest {
         fault.steps=[{action: link-stall, target: primary, peers: controller}, {action: wait, duration: 1500ms},\
         {action: link-stall, target: primary, peers: clients, duration: 500ms}, {action: wait, duration: %dms},\
         {name: fault, action: power-cut, target: primary}]"""
-            .formatted(simulator.getRandom().nextInt(900, 1_400)));
+            .formatted(simulator.getRandom().nextInt(900, 1_400))).withDatabase(DatabaseModel.GTID);
   }
 
   /** Like {@link #drawLateAcks}, but the primary restarts, and is elected again. */
@@ -97,7 +97,7 @@ class UnobservedPrimarySimulationTest {
         fault.steps=[{action: link-stall, target: primary, peers: controller, duration: 3s}, {action: wait, duration: 1200ms},\
         {action: link-stall, target: primary, peers: clients, duration: 500ms}, {action: wait, duration: %dms},\
         {name: fault, action: power-cut, target: primary}, {action: restart, target: primary}]"""
-            .formatted(simulator.getRandom().nextInt(900, 1_400)));
+            .formatted(simulator.getRandom().nextInt(900, 1_400))).withDatabase(DatabaseModel.GTID);
   }
 
   private static Scenario createScenario(String... specificOverrides) {
