@@ -1,5 +1,6 @@
 package org.lossmeter.common;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,8 +23,12 @@ public final class Timeline<T> {
 
   /** Returns the elements after {@code afterTime}, up to and including {@code untilTime}. */
   public List<T> listBetween(long afterTime, long untilTime) {
-    return List.copyOf(
-        elements.subList(countUntil(Math.min(afterTime, untilTime)), countUntil(untilTime)));
+    return streamBetween(afterTime, untilTime).toList();
+  }
+
+  /** Like {@link #listBetween}, without a copy. No element may be added while it is in use. */
+  public Stream<T> streamBetween(long afterTime, long untilTime) {
+    return elements.subList(countUntil(Math.min(afterTime, untilTime)), countUntil(untilTime)).stream();
   }
 
   /** Like {@link #listBetween}, preceded by the last element up to {@code fromTime}. */

@@ -51,7 +51,7 @@ public final class RoleHistory {
   private final Timeline<RoleObservation> promotions = new Timeline<>(RoleObservation::millis);
 
   /** The promotions of nodes that had been a replica, and so did not keep their role. */
-  private final Set<RoleObservation> replicaPromotions = new HashSet<>();
+  private final Map<String, Timeline<RoleObservation>> electionsByNode = new HashMap<>();
 
   /** The poll in which a promotion's process had discarded its {@code originTerm}. */
   private final Map<RoleObservation, RoleObservation> resetByPromotion = new HashMap<>();
@@ -79,7 +79,7 @@ public final class RoleHistory {
           newOriginTerm = false;
         }
         if (promotion == null || newOriginTerm) {
-          replicaPromotions.add(role);
+          electionsByNode.computeIfAbsent(role.node(), node -> new Timeline<>(RoleObservation::millis)).add(role);
         }
         if (promotion == null
             || newOriginTerm
@@ -182,7 +182,7 @@ public final class RoleHistory {
    */
   public boolean isSupersededElection(RoleObservation promotion) {
     return promotion.term() > 0
-        && replicaPromotions.contains(promotion)
+        && isElection(promotion)
         && listNodes().stream()
             .flatMap(
                 node -> findObservation(node, Long.MAX_VALUE, RoleHistory::showsPrimary).stream())
@@ -214,7 +214,7 @@ public final class RoleHistory {
 
   /** Returns whether the node of {@code promotion} had been a replica or fenced just before. */
   public boolean isElection(RoleObservation promotion) {
-    return replicaPromotions.contains(promotion);
+    return findElection(promotion).equals(Optional.of(promotion));
   }
 
   /** Returns whether a poll during {@code promotion} saw the primary that {@code origin} names. */
@@ -295,8 +295,7 @@ public final class RoleHistory {
 
   private Stream<RoleObservation> streamObservations(
       String node, long afterMillis, long untilMillis) {
-    return states.listBetween(afterMillis, untilMillis).stream()
-        .map(state -> state.facts().role())
+    return states.streamBetween(afterMillis, untilMillis).map(state -> state.facts().role())
         .filter(role -> role.node().equals(node));
   }
 
@@ -406,8 +405,11 @@ public final class RoleHistory {
 
   /** Returns when the node of {@code promotion} got its role, which a restart may have kept. */
   long findElectionMillis(RoleObservation promotion) {
-    return findObservation(promotion.node(), promotion.millis(), replicaPromotions::contains)
-        .orElse(promotion)
-        .millis();
+    return findElection(promotion).orElse(promotion).millis();
+  }
+
+  private Optional<RoleObservation> findElection(RoleObservation promotion) {
+    return Optional.ofNullable(electionsByNode.get(promotion.node()))
+        .flatMap(elections -> elections.findLast(promotion.millis(), election -> true));
   }
 }
