@@ -17,7 +17,8 @@ allowance of 250 ms and the other nodes' terms. That took four rule classes, and
 ## Choice
 
 Each client's ledger stream records the origin (node, process, term) whenever it changes. That costs one record per connection. On the write path, the
-comparison of a node's name became that of an origin, and both end at the identity check.
+comparison of a node's name became that of an origin. In three alternating runs of `benchmarks/night_load.py --seconds 30 --rounds 1 --fault kill-9` on 32 cores,
+the workers used 14.7 to 15.1 µs per write before and 14.1 to 15.5 after, and all processes 44.5 to 48.6 and 43.1 to 47.1.
 
 `PrimaryTimeline` matches each origin with the promotions that polls saw. An origin without a match is an unread primary, unless a linear log holds one of
 its acks. No rule about primaries reads an event or the time of an ack. The selectors, triggers and causes use the same class, without origins, because the
@@ -74,12 +75,18 @@ No lower bound changed, and no upper bound rose. Rounds with unequal bounds fell
 The rounds are grouped by the old result's reasons, and the explanations come from reading one seed of each group but the last. In three seeds the controller's
 own decisions differed, so their later timing did too.
 
+The simulated servers always report exact origins. To test the rules for weaker ones, the client was changed to keep its handshake's origin, once with a term that
+is no number and once without a process. Each variant ran 600 random trials, 150 crash loops and 200 hidden restarts with no violation, apart from the check
+for exact counts, which was switched off. That change is not kept, and rule tests cover these origins.
+
 ## What went wrong on the way
 
 - Seed 20,001,629 got a wider bound at first. A primary was fenced, elected again for 60 ms and replaced, and the old rules had never noticed that term. One process
   that is elected twice in a row keeps its data, so either term now stands for both.
 - The first version cleared a restarted primary by its position, although it had started just after another node's election and lacked that node's acks. Campaign seed 103,783
   broke `TRUE_LOSS_IS_WITHIN_BOUNDS`; none of the 3,000 trial seeds did. Each restart is now compared with every promotion that may have begun before it.
+- A promotion was assumed to follow its node's last failed poll. But a poll times out a second after the node went silent, and the node can be elected in between. A named
+  scenario gave bounds of 17 to 17 for a loss of 92. A promotion is now dated from the node's last contact.
 - A round whose read has no cut passes its acks to the next round, where their origins looked unobserved.
 
 ## Cost

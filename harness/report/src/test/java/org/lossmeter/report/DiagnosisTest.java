@@ -485,7 +485,9 @@ class DiagnosisTest {
     assertThat(findMechanisms("replication.mode=async")).isEqualTo("emptied_replica");
   }
 
-  /** {@link #NEW} is the first primary here, and an operator makes its successor follow it again. */
+  /**
+   * {@link #NEW} is the first primary here, and an operator makes its successor follow it again.
+   */
   @Test
   void reportsNoPromotionOfAPrimaryThatOnlyRestarted() {
     roles.clear();

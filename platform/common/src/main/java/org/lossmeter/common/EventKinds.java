@@ -41,12 +41,6 @@ public final class EventKinds {
    */
   public static final String ACKS_STARTED = "acks_started";
 
-  /** A detail of {@link #ACKS_STARTED}: the first ack came on a connection that had none before. */
-  public static final String NEW_CONNECTION = "new_connection";
-
-  /** Accompanies {@link #NEW_CONNECTION}: the server process that accepted it, if that is known. */
-  public static final String PROCESS_IDENTITY = "process_identity";
-
   /** The agent saw that a signal has stopped the worker that is the node. */
   public static final String WORKER_STOPPED = "worker_stopped";
 

@@ -1,11 +1,11 @@
 package org.lossmeter.common;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Elements in the order of their times, with lookups by binary search. Not thread-safe. */
 public final class Timeline<T> {
@@ -28,7 +28,9 @@ public final class Timeline<T> {
 
   /** Like {@link #listBetween}, without a copy. No element may be added while it is in use. */
   public Stream<T> streamBetween(long afterTime, long untilTime) {
-    return elements.subList(countUntil(Math.min(afterTime, untilTime)), countUntil(untilTime)).stream();
+    return elements
+        .subList(countUntil(Math.min(afterTime, untilTime)), countUntil(untilTime))
+        .stream();
   }
 
   /** Like {@link #listBetween}, preceded by the last element up to {@code fromTime}. */

@@ -100,8 +100,15 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
         node,
         STATUS_TIMEOUT,
         session -> {
-          NodeStatus status = NodeStatus.ofRole(node, MysqlDialect.queryStartTime(session, flavor), NodeControl.isWritable(session), flavor.queryApplied(session).countTransactions());
-          return status.primary() ? status.withOriginTerm(MysqlDialect.queryReplicaStarts(session)) : status;
+          NodeStatus status =
+              NodeStatus.ofRole(
+                  node,
+                  MysqlDialect.queryStartTime(session, flavor),
+                  NodeControl.isWritable(session),
+                  flavor.queryApplied(session).countTransactions());
+          return status.primary()
+              ? status.withOriginTerm(MysqlDialect.queryReplicaStarts(session))
+              : status;
         });
   }
 

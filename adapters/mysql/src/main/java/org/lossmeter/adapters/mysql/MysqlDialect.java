@@ -152,7 +152,8 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
 
   @Override
   public String queryOriginTerm(SqlSession session, TrialSettings settings) throws SQLException {
-    return plan.settings().database().cluster() == null ? Long.toString(NodeControl.queryControl(session).role().term())
+    return plan.settings().database().cluster() == null
+        ? Long.toString(NodeControl.queryControl(session).role().term())
         : queryReplicaStarts(session);
   }
 

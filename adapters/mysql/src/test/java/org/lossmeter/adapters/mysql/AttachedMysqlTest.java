@@ -1,7 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import org.lossmeter.common.Endpoint;
-import org.lossmeter.adapters.testkit.OriginCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,8 +33,10 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.settings.ReplicationMode;
@@ -93,7 +93,8 @@ class AttachedMysqlTest {
       assertThat(status)
           .isEqualTo(
               NodeStatus.ofRole(
-                  NODE_1, initialStatus.processIdentity(), true, status.applied().offset()).withOriginTerm(initialStatus.originTerm()));
+                      NODE_1, initialStatus.processIdentity(), true, status.applied().offset())
+                  .withOriginTerm(initialStatus.originTerm()));
       assertThat(status.applied()).isGreaterThan(initialStatus.applied());
       await()
           .atMost(TIMEOUT)
@@ -108,7 +109,8 @@ class AttachedMysqlTest {
   /** {@code read_only} closes no connection, so the rules must allow for a stale origin. */
   @ParameterizedTest
   @ValueSource(strings = {"mysql", "mariadb"})
-  void demotionToAReplicaChangesTheOriginOfNewConnections(String type, @TempDir Path directory) throws Exception {
+  void demotionToAReplicaChangesTheOriginOfNewConnections(String type, @TempDir Path directory)
+      throws Exception {
     cluster.startCluster(directory, type, "replication.mode=async");
     AdapterContext context = cluster.createAttachedContext(getLogin(), "replication.mode=async");
     String changeSource =
@@ -120,9 +122,19 @@ class AttachedMysqlTest {
       observer.initializeCluster();
 
       boolean stale =
-          OriginCheck.checkReelection(context, observer, NODE_1, () -> {
-                executeStatements(NODE_1, "SET GLOBAL read_only = ON", changeSource.formatted(source.host(), source.port()),
-                    "START REPLICA", "STOP REPLICA", "RESET REPLICA ALL", "SET GLOBAL read_only = OFF");
+          OriginCheck.checkReelection(
+              context,
+              observer,
+              NODE_1,
+              () -> {
+                executeStatements(
+                    NODE_1,
+                    "SET GLOBAL read_only = ON",
+                    changeSource.formatted(source.host(), source.port()),
+                    "START REPLICA",
+                    "STOP REPLICA",
+                    "RESET REPLICA ALL",
+                    "SET GLOBAL read_only = OFF");
                 return null;
               });
 

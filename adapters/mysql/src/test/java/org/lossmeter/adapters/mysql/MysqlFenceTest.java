@@ -1,8 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.lossmeter.adapters.testkit.OriginCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -25,9 +22,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 
@@ -220,7 +220,8 @@ class MysqlFenceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"mysql", "mariadb"})
-  void reelectionEndsTheSessionsOfTheEarlierOrigin(String type, @TempDir Path parent) throws Exception {
+  void reelectionEndsTheSessionsOfTheEarlierOrigin(String type, @TempDir Path parent)
+      throws Exception {
     cluster.startCluster(parent, type, "replication.mode=async");
 
     assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isFalse();

@@ -1,7 +1,6 @@
 package org.lossmeter.rules.trial;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +78,9 @@ public final class RoleHistory {
           newOriginTerm = false;
         }
         if (promotion == null || newOriginTerm) {
-          electionsByNode.computeIfAbsent(role.node(), node -> new Timeline<>(RoleObservation::millis)).add(role);
+          electionsByNode
+              .computeIfAbsent(role.node(), node -> new Timeline<>(RoleObservation::millis))
+              .add(role);
         }
         if (promotion == null
             || newOriginTerm
@@ -295,7 +296,9 @@ public final class RoleHistory {
 
   private Stream<RoleObservation> streamObservations(
       String node, long afterMillis, long untilMillis) {
-    return states.streamBetween(afterMillis, untilMillis).map(state -> state.facts().role())
+    return states
+        .streamBetween(afterMillis, untilMillis)
+        .map(state -> state.facts().role())
         .filter(role -> role.node().equals(node));
   }
 
@@ -303,16 +306,38 @@ public final class RoleHistory {
     return role.role() == NodeRole.PRIMARY || role.role() == NodeRole.REPLICA;
   }
 
-  /** A promotion is observed late, but follows the previous observation of its node. */
+  /**
+   * A promotion is observed late, but follows the previous observation of its node. A failed poll
+   * shows no such thing about a process that already ran.
+   */
   long findEarliestStart(RoleObservation promotion) {
-    return findObservation(promotion.node(), promotion.millis() - 1, role -> true)
-        .map(RoleObservation::millis)
+    long beforeMillis = promotion.millis() - 1;
+    return findLastReply(promotion.node(), beforeMillis)
+            .filter(reply -> isSameProcess(reply, promotion))
+            .isPresent()
+        ? findLastContact(promotion.node(), beforeMillis)
+        : findObservation(promotion.node(), beforeMillis, role -> true)
+            .map(RoleObservation::millis)
+            .orElse(Long.MIN_VALUE);
+  }
+
+  /** Returns a time at which the last reply of {@code node} by {@code millis} still held. */
+  private long findLastContact(String node, long millis) {
+    return findLastReply(node, millis)
+        .map(
+            reply ->
+                streamObservations(node, reply.millis(), millis)
+                    .findFirst()
+                    .map(
+                        silence ->
+                            Math.max(reply.millis(), silence.millis() - MAX_POLL_DELAY_MILLIS))
+                    .orElse(reply.millis()))
         .orElse(Long.MIN_VALUE);
   }
 
   /** Returns whether {@code later} may have begun before {@code earlier}, which was seen first. */
   boolean mayHaveStartedBefore(RoleObservation later, RoleObservation earlier) {
-    if (findEarliestStart(later) > earlier.millis()) {
+    if (findLastContact(later.node(), later.millis() - 1) > earlier.millis()) {
       return false;
     }
     return !isReplying(later.node(), later.millis() - 1)

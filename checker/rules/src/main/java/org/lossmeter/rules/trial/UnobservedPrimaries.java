@@ -1,6 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.observation.RoleObservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,6 +8,7 @@ import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.history.AckOrigin;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 
@@ -36,7 +36,9 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
               : hasAckAfterDemotion(origin) || (!identified && mayHideProcess(origin));
       if (hidden && getHistory().listNodes().contains(origin.node())) {
         boolean certain = identified && timeline.listSenders(origin).isEmpty();
-        candidates.add(new Candidate(ReasonDetail.UNOBSERVED_PRIMARY, origin.node(), acks.getAcks(origin), certain));
+        candidates.add(
+            new Candidate(
+                ReasonDetail.UNOBSERVED_PRIMARY, origin.node(), acks.getAcks(origin), certain));
       }
     }
     if (!acks.unattributed.isEmpty()) {
@@ -80,7 +82,8 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
   /** Returns whether a stale {@code origin} has acks of a promotion after its last observed one. */
   private boolean hasAckAfterDemotion(AckOrigin origin) {
     List<RoleObservation> senders = acks.timeline.listSenders(origin);
-    long endMillis = getHistory().findContradictingReply(senders.get(senders.size() - 1)).orElse(Long.MAX_VALUE);
+    long endMillis =
+        getHistory().findContradictingReply(senders.get(senders.size() - 1)).orElse(Long.MAX_VALUE);
     return !acks.timeline.identifiesElection(origin)
         && streamSteps()
             .filter(step -> step.startMillis() >= endMillis)

@@ -1,7 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.recording.Outcome.ACKNOWLEDGED;
 import static org.lossmeter.rules.trial.RoleHistoryTest.createTerm;
@@ -13,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Marker;
@@ -132,7 +132,8 @@ class PrimaryRulesTest {
     builder.observeRole(new RoleObservation(0, FIRST, NodeRole.PRIMARY, 0, "1", null, false));
     builder.observeRole(new RoleObservation(3_900, FIRST, NodeRole.PRIMARY, 0, "2", null, false));
     for (String kind : List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)) {
-      builder.events.add(new Event("worker-1", kind, FIRST, Map.of("new_connection", "true")).withMillis(3_800));
+      builder.events.add(
+          new Event("worker-1", kind, FIRST, Map.of("new_connection", "true")).withMillis(3_800));
     }
 
     assertBounds(10, 10, lost);
@@ -654,6 +655,24 @@ class PrimaryRulesTest {
     builder.observeRole(replicaMillis, SECOND, NodeRole.REPLICA);
     declareLinearLog(new LinearLog(new LinearLog.End(1, 10)));
     IdentitySet lost = builder.sendAcks(1, FIRST, "2", "1");
+    assertBounds(1, upper, lost);
+  }
+
+  /** The poll of {@link #SECOND} times out only after {@link #FIRST} has restarted. */
+  @ParameterizedTest
+  @CsvSource({"3526, 11", "4821, 11", "4822, 1"})
+  void silentSuccessorMayHaveBeenElectedBeforeItsPollTimedOut(long timeoutMillis, long upper) {
+    builder.injectFault();
+    IdentitySet lost = builder.sendAcks(1, FIRST, "2", "1");
+    builder.roles.removeIf(role -> role.millis() == 4_000);
+    builder.observeRole(3_100, FIRST, NodeRole.UNREACHABLE);
+    builder.observeRole(new RoleObservation(3_321, FIRST, NodeRole.PRIMARY, 1, "2", null, false));
+    builder.observeRole(timeoutMillis, SECOND, NodeRole.UNREACHABLE);
+    builder.observeRole(4_900, FIRST, NodeRole.REPLICA);
+    builder.observeRole(
+        new RoleObservation(4_950, SECOND, NodeRole.PRIMARY, createTerm(2), "1", null, false));
+    declareLinearLog(new LinearLog(new LinearLog.End(1, 10)));
+
     assertBounds(1, upper, lost);
   }
 

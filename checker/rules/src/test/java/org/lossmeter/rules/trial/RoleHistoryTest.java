@@ -58,7 +58,13 @@ class RoleHistoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"aP1 aX bR1 aP2r, 1000", "aP1 bR1 cR1 bP2, 1000"})
+  @CsvSource({
+    "aP1 aX bR1 aP2r, 1000",
+    "aP1 bR1 cR1 bP2, 1000",
+    "aP1 bR1 cR1 cR2 bX bP2, 2500",
+    "aP1 bR1 bX bP2, 1000",
+    "aP1 bR1 cR1 cR2 bX bP2r, 4000"
+  })
   void promotionFollowsThePreviousObservationOfItsNode(String roles, long expectedMillis) {
     RoleHistory history = parseHistory(roles);
 

@@ -12,7 +12,8 @@ import org.lossmeter.recording.Marker;
 
 /**
  * Records, as events, when each node's acks start and stop, and the write latency before each
- * fault. No count depends on it. Confined to the worker's event loop.
+ * fault. They give the downtime and explain losses, and no count or bound depends on them. Confined
+ * to the worker's event loop.
  */
 public final class AckObserver {
   static final long MIN_GAP_MICROS = 80_000;
@@ -61,7 +62,7 @@ public final class AckObserver {
   public void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
     resetThresholdIfSteady(nowMicros);
     stopIdleRuns(nowMicros);
-    Run run = findOrStartRun(node, nowMicros, Map.of());
+    Run run = findOrStartRun(node, nowMicros);
     run.lastMicros = nowMicros;
     run.afterCancelCount += afterCancel ? 1 : 0;
     run.duplicateKeyCount += duplicateKey ? 1 : 0;
@@ -88,26 +89,6 @@ public final class AckObserver {
   /** Applies to the next ack. */
   void recordDuplicateKey() {
     duplicateKey = true;
-  }
-
-  /**
-   * Precedes the first ack on a connection. Unless {@code node} acknowledged another write while
-   * this one was in flight, the connection may reach a new process, and its acks start a new run.
-   *
-   * @param processIdentity empty if it is unknown
-   */
-  public void recordFirstAck(String node, String processIdentity, long sentMicros, long nowMicros) {
-    stopIdleRuns(nowMicros);
-    for (int index = runs.size() - 1; index >= 0; index--) {
-      if (runs.get(index).node.equals(node) && runs.get(index).lastMicros < sentMicros) {
-        stopRun(runs.remove(index));
-      }
-    }
-    Map<String, String> details = new TreeMap<>(Map.of(EventKinds.NEW_CONNECTION, "true"));
-    if (!processIdentity.isEmpty()) {
-      details.put(EventKinds.PROCESS_IDENTITY, processIdentity);
-    }
-    findOrStartRun(node, nowMicros, details).lastMicros = nowMicros;
   }
 
   public void stopIdleRuns(long nowMicros) {
@@ -148,7 +129,7 @@ public final class AckObserver {
     windowCommitCount = 0;
   }
 
-  private Run findOrStartRun(String node, long nowMicros, Map<String, String> startDetails) {
+  private Run findOrStartRun(String node, long nowMicros) {
     for (int index = 0; index < runs.size(); index++) {
       if (runs.get(index).node.equals(node)) {
         return runs.get(index);
@@ -160,7 +141,7 @@ public final class AckObserver {
         && ++shortGapCount % MAX_SHORT_GAP_COUNT == 0) {
       gapMicros *= 2;
     }
-    listener.recordEvent(EventKinds.ACKS_STARTED, node, startDetails, nowMicros);
+    listener.recordEvent(EventKinds.ACKS_STARTED, node, Map.of(), nowMicros);
     Run run = new Run(node);
     runs.add(run);
     return run;

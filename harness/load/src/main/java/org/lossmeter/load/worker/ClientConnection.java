@@ -40,7 +40,7 @@ final class ClientConnection implements WriteListener {
   private long cancelDeadlineMicros;
   private boolean draining;
   private boolean closed;
-  private boolean acknowledged;
+
   private boolean unflushed;
   private int unflushedBytes;
 
@@ -60,7 +60,7 @@ final class ClientConnection implements WriteListener {
     if (newConnection == null) {
       closed = true;
     } else {
-      setOrigin(
+      onOriginChange(
           new AckOrigin(
               newConnection.findAnsweringNode().orElse(origin.node()),
               newConnection.getProcessIdentity(),
@@ -194,12 +194,7 @@ final class ClientConnection implements WriteListener {
 
   @Override
   public void onOriginChange(AckOrigin newOrigin) {
-    setOrigin(newOrigin);
-    acknowledged = false;
-  }
-
-  private void setOrigin(AckOrigin reported) {
-    origin = recorder.completeOrigin(reported);
+    origin = recorder.completeOrigin(newOrigin);
   }
 
   @Override
@@ -228,11 +223,6 @@ final class ClientConnection implements WriteListener {
   private void resolveOldestWrite(Outcome outcome, long nowMicros) {
     long write = inFlight.removeLong();
     if (outcome == Outcome.ACKNOWLEDGED) {
-      if (!acknowledged) {
-        acknowledged = true;
-        acks.recordFirstAck(
-            origin.node(), origin.processIdentity(), write >> CLIENT_INDEX_BITS, nowMicros);
-      }
       acks.recordAck(origin.node(), write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
     }
     if (retries != null) {

@@ -87,17 +87,4 @@ class AckObserverTest {
       assertThat(events).filteredOn(event -> event.contains("acks_stopped")).hasSize(300);
     }
   }
-
-  @Test
-  void startsARunForAConnectionThatMayReachANewProcess() {
-    observer.recordAck("a", 0, 2_000, false);
-    observer.recordFirstAck("a", "", 1_000, 3_000);
-    observer.recordFirstAck("a", "", 4_000, 5_000);
-
-    assertThat(events)
-        .containsExactly(
-            "2000 acks_started a{}",
-            "3000 acks_stopped a{after_cancel=0}",
-            "5000 acks_started a{new_connection=true}");
-  }
 }

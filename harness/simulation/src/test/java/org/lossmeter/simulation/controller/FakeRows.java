@@ -2,6 +2,7 @@ package org.lossmeter.simulation.controller;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.lossmeter.controller.port.NewRows;
 import org.lossmeter.controller.port.ReadRequest;
@@ -29,6 +30,10 @@ final class FakeRows implements CommittedWrites {
   String lastAckProcess = "first";
 
   String firstNodeTerm = "1";
+
+  /** The write that a process acknowledged which no poll saw, or 0. */
+  long unobservedAckSequence;
+
   int readsPerPrimary = 1;
 
   private final int clientCount;
@@ -92,6 +97,17 @@ final class FakeRows implements CommittedWrites {
           Outcome.ACKNOWLEDGED,
           "database-" + (((number - 1) / readsPerPrimary + 1) % 3 + 1));
     }
+    IdentitySet unobserved =
+        unobservedAckSequence == 0
+            ? new IdentitySet()
+            : createRange(unobservedAckSequence, unobservedAckSequence);
+    outcomes
+        .streamRanges(unobserved)
+        .toList()
+        .forEach(
+            range ->
+                outcomes.assignOrigins(
+                    Map.of(new AckOrigin(range.node(), "unobserved", ""), unobserved)));
     return outcomes.selectWrites(selection);
   }
 

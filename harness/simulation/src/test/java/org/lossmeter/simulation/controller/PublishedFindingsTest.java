@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.recording.IdentityRange;
@@ -56,14 +53,7 @@ class PublishedFindingsTest {
   @Test
   void unreadPrimaryMayHaveLackedTheAcksOfEarlierRounds() {
     trial.rows.readsPerPrimary = 3;
-    Runnable election = trial.agent.killListener;
-    trial.agent.killListener =
-        () -> {
-          election.run();
-          if (trial.storedRows.size() == 2) {
-            trial.runAt(trial.simulator.getNowMillis() + 2_000, () -> recordAckRun("database-2"));
-          }
-        };
+    trial.rows.unobservedAckSequence = 250;
     trial.agent.restoreListener =
         () -> {
           if (trial.storedRows.size() == 4) {
@@ -256,12 +246,6 @@ class PublishedFindingsTest {
           single.runAt(single.simulator.getNowMillis() + 100, single::startController);
           return new CompletableFuture<>();
         };
-  }
-
-  private void recordAckRun(String node) {
-    Map<String, String> details = Map.of(EventKinds.NEW_CONNECTION, "true");
-    trial.agent.recordEvent(new Event("worker-1", EventKinds.ACKS_STARTED, node, details));
-    trial.agent.recordEvent(new Event("worker-1", EventKinds.ACKS_STOPPED, node, Map.of()));
   }
 
   private void loseLedger() {

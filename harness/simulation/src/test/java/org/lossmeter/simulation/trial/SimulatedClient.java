@@ -116,7 +116,7 @@ final class SimulatedClient {
     private final IoPath inbound;
     private final Executor requests;
     private final Executor replies;
-    private boolean acknowledged;
+
     private AckOrigin origin;
 
     Connection(SimulatedServer node) {
@@ -188,10 +188,6 @@ final class SimulatedClient {
     private void observeAck(PendingWrite write) {
       long sentMicros = TimeUnit.NANOSECONDS.toMicros(write.sendNanos());
       long nowMicros = TimeUnit.NANOSECONDS.toMicros(simulator.getNowNanos());
-      if (!acknowledged) {
-        acknowledged = true;
-        acks.recordFirstAck(node.getName(), origin.processIdentity(), sentMicros, nowMicros);
-      }
       acks.recordAck(node.getName(), sentMicros, nowMicros, /* afterCancel= */ false);
     }
 

@@ -81,23 +81,25 @@ class UnobservedPrimarySimulationTest {
   /** Clients reconnect to a primary that answers no poll, and it then loses power. */
   private static Scenario drawLateAcks(Simulator simulator) {
     return createScenario(
-        "failover.require_quorum=false",
-        """
+            "failover.require_quorum=false",
+            """
         fault.steps=[{action: link-stall, target: primary, peers: controller}, {action: wait, duration: 1500ms},\
         {action: link-stall, target: primary, peers: clients, duration: 500ms}, {action: wait, duration: %dms},\
         {name: fault, action: power-cut, target: primary}]"""
-            .formatted(simulator.getRandom().nextInt(900, 1_400))).withDatabase(DatabaseModel.GTID);
+                .formatted(simulator.getRandom().nextInt(900, 1_400)))
+        .withDatabase(DatabaseModel.GTID);
   }
 
   /** Like {@link #drawLateAcks}, but the primary restarts, and is elected again. */
   private static Scenario drawDelayedPolls(Simulator simulator) {
     return createScenario(
-        "fault.requires_failover=false",
-        """
+            "fault.requires_failover=false",
+            """
         fault.steps=[{action: link-stall, target: primary, peers: controller, duration: 3s}, {action: wait, duration: 1200ms},\
         {action: link-stall, target: primary, peers: clients, duration: 500ms}, {action: wait, duration: %dms},\
         {name: fault, action: power-cut, target: primary}, {action: restart, target: primary}]"""
-            .formatted(simulator.getRandom().nextInt(900, 1_400))).withDatabase(DatabaseModel.GTID);
+                .formatted(simulator.getRandom().nextInt(900, 1_400)))
+        .withDatabase(DatabaseModel.GTID);
   }
 
   private static Scenario createScenario(String... specificOverrides) {

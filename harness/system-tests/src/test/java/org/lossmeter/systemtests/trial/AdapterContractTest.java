@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapters.testkit.AdapterContract;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -47,17 +46,14 @@ class AdapterContractTest {
     createContract(type).checkUnknownSettingIsRefused(directory);
   }
 
-  /** Each new connection must name its server process as the role polls do. */
+  /** Each ack must name its server process and term as the role polls do. */
   static void assertProcessIdentities(Path trialDirectory) throws IOException {
     Recording recording = RecordingReader.read(trialDirectory.resolve("recording"));
-    assertThat(recording.events())
-        .filteredOn(event -> event.details().containsKey(EventKinds.NEW_CONNECTION))
-        .extracting(event -> event.details().get(EventKinds.PROCESS_IDENTITY))
+    List<RoleObservation> roles = recording.trial().observations().roles();
+
+    assertThat(recording.outcomes().getAcksByOrigin().keySet())
         .isNotEmpty()
-        .isSubsetOf(
-            recording.trial().observations().roles().stream()
-                .map(RoleObservation::processIdentity)
-                .toList());
+        .allMatch(origin -> roles.stream().anyMatch(role -> role.isPrimaryOf(origin)));
   }
 
   static void assumeInstalled(String type) {
