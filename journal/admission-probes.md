@@ -40,6 +40,8 @@ The last one was chosen. [The manual](../docs/load-evidence.md) has the rule.
 - *Every refusal shows load.* The oracle's `idle_before_operator_partition` blocks the load with `min-replicas-to-write 9`, which by reading would have been `zero_loss`. `NOREPLICAS` now
   counts only if a replica is not good, and `MISCONF` never.
 - *Every admitted probe with outstanding writes shows load.* An async primary whose disk hangs admits probes while its replicas catch up. There it counts only during lossmeter's own delays.
+- *Some write is always outstanding while commits wait.* All clients time out together. Under Patroni on a contended machine, they needed 709 to 850 ms to reconnect in three of four
+  partitions, while probes were admitted. Up to 1.5 s of that is now explained, although it is still no evidence.
 - *Only Redis is silent during a disk stall.* The built-in database is too, once the manager fences it, because the fence waits for the disk.
 
 ## The new rule beside the old one

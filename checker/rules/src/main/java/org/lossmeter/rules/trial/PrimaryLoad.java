@@ -111,6 +111,7 @@ final class PrimaryLoad {
         Stream.of(
             createInterval(0, endMillis).subtract(demand),
             createInterval(findRoleEndMillis(), endMillis),
+            uniteWorkers(this::findReconnectTimes),
             findFencingDuringDiskStep(),
             findHookOutages(),
             findHookReports(),
@@ -173,6 +174,23 @@ final class PrimaryLoad {
             .min()
             .orElse(endMillis);
     return findEffectTimes(step).intersect(createInterval(electionMillis, endMillis));
+  }
+
+  /**
+   * Commits that wait together also time out together. Their clients then reconnect with nothing
+   * outstanding, which is part of the workload for as long as the primary admits probes.
+   */
+  private RangeSet findReconnectTimes(String worker) {
+    RangeSet admitted = findProbeTimes(worker, probe -> probe.reply() == ProbeReply.ADMITTED);
+    return unite(
+            findProbeTimes(
+                    worker,
+                    probe ->
+                        probe.reply() == ProbeReply.ADMITTED && probe.outstandingWriteCount() > 0)
+                .intersect(waitTimes)
+                .streamRanges()
+                .map(wait -> createInterval(wait.last(), wait.last() + RECOVERY_MILLIS)))
+        .intersect(admitted);
   }
 
   /** After a hook on the primary, the controller's loss of contact is that hook's effect. */

@@ -51,6 +51,9 @@ final class FakeWorker implements WorkerApi {
    */
   ProbeReply probeReply = ProbeReply.SILENT;
 
+  /** Whether no write is outstanding although {@link #capacity} is 0. */
+  boolean reconnecting;
+
   boolean repliesStalled;
   long limitRefusalCount;
   long lastStartMillis;
@@ -198,7 +201,11 @@ final class FakeWorker implements WorkerApi {
         repliesStalled,
         Optional.ofNullable(destination)
             .or(cluster::findPrimary)
-            .map(node -> Map.of(node, new LoadState.Connections(node, capacity == 0 ? 1 : 0, 1)))
+            .map(
+                node ->
+                    Map.of(
+                        node,
+                        new LoadState.Connections(node, capacity == 0 && !reconnecting ? 1 : 0, 1)))
             .orElse(Map.of()));
   }
 

@@ -37,6 +37,23 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
+  /**
+   * Commits wait from 10 s. At 15 s the clients time out, and they reconnect within the given time.
+   */
+  @ParameterizedTest
+  @CsvSource({"900, ADMITTED, false", "900, SILENT, true", "2300, ADMITTED, true"})
+  void clientsMayReconnectAfterTheirCommitsHaveTimedOut(
+      long reconnectMillis, ProbeReply reply, boolean expected) {
+    FakeTrial trial = createPartition("semi-sync");
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(15_000, () -> trial.worker.reconnecting = true);
+    trial.runAt(15_000, () -> trial.worker.probeReply = reply);
+    trial.runAt(15_000 + reconnectMillis, () -> trial.worker.reconnecting = false);
+    trial.runAt(15_000 + reconnectMillis, () -> trial.worker.probeReply = ADMITTED);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+  }
+
   /** The primary's commits hang for a reason that is no part of the fault. */
   @Test
   void admittedProbesAreNoLoadOnAnAsyncPrimary() {
