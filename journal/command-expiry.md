@@ -36,6 +36,11 @@ gap in the controller's polls overlaps it. It never makes a conclusive round inc
 | Otherwise | Uncovered |
 | With an anomaly, or a step that timed out while its agent responded | Unresolved |
 
+A pause also ends the rounds. A replica's machine that paused for 17 s during a restore left a clean round `restore_failed`, and a manager's machine that paused for
+24 s left it `round_read_failed`. Both were unresolved in the simulation, whose agents did not yet record their pauses. These operations are retried, so an agent's pause explains
+one only if it covers half of its time. The round is then excluded after a failed restore with bounds of 0 to 0, and otherwise uncovered. A round with both kinds of reason needs
+a stall for each. Still open is a pause that outlasts the last round's final read: the agent has recorded nothing yet, and the attempt is an unresolved `no_primary`.
+
 **A wrong guess.** At first a stalled step also excused an attempt that ended without a primary, as a step with an error does. One of 3,000 random trials
 (seed 9102728) failed the invariant that an excuse needs a cause: the step that never ran was a kill of the failover manager, and later steps had killed two nodes.
 Only a stalled `promote` step now excuses a missing primary.

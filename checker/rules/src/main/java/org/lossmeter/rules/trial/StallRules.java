@@ -1,5 +1,10 @@
 package org.lossmeter.rules.trial;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.RoundsFailure;
+
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -23,29 +28,47 @@ import org.lossmeter.result.Reasons;
 record StallRules(RoundObservation round, List<RoleObservation> roles, List<Event> agentPauses) {
   private record Stall(String description, long startMillis, long endMillis) {}
 
-  /** Must follow every other rule of the round. */
-  void explainReasons(Reasons reasons) {
-    if (Collections.disjoint(
-            reasons.listReasons(), List.of(Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY))
-        || round.findFirstInjection().isEmpty()
-        || round.steps().stream()
-            .anyMatch(step -> step.failure() == StepObservation.Failure.TIMED_OUT)) {
-      return;
-    }
+  /**
+ * Must follow every other rule of the round. {@code failure} is what ended the rounds, if this
+ * round is the last.
+ */
+void explainReasons(Reasons reasons, @Nullable RoundsFailure failure) {
+if (round.steps().stream().anyMatch(step -> step.failure() == StepObservation.Failure.TIMED_OUT)) { return; }
+List<Optional<Stall>> explanations = new ArrayList<>();
+if (!Collections.disjoint(reasons.listReasons(), List.of(Reason.RESTORE_FAILED, Reason.ROUND_READ_FAILED))) {
+explanations.add(Optional.ofNullable(failure).flatMap(this::findPauseDuring));
+}
+if (!Collections.disjoint(reasons.listReasons(), List.of(Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY))) {
+explanations.add(findStallDuringFault());
+}
+// The one reason excuses all of them, so each needs its own stall.
+if (explanations.stream().allMatch(Optional::isPresent)) {
+explanations.forEach(stall -> reasons.add(ReasonDetail.HARNESS_STALLED, stall.orElseThrow().description()));
+}
+}
+
+private Optional<Stall> findStallDuringFault() {
+if (round.findFirstInjection().isEmpty()) { return Optional.empty(); }
     // An effect that never ended is a timeout after the last step, which no earlier stall explains.
     long fromMillis =
         round.effectsEndMillis() == null
             ? round.steps().get(round.steps().size() - 1).startMillis()
             : round.findFirstInjection().orElseThrow().startMillis();
-    Stream.of(streamStalledSteps(), streamAgentPauses(), streamControllerGaps())
+    return Stream.of(streamStalledSteps(), streamAgentPauses(), streamControllerGaps())
         .flatMap(stalls -> stalls)
         .filter(
-            stall -> stall.endMillis() >= fromMillis && stall.startMillis() < round.findEndMillis())
-        .findFirst()
-        .ifPresent(stall -> reasons.add(ReasonDetail.HARNESS_STALLED, stall.description()));
+            stall -> stall.endMillis() >= fromMillis && stall.startMillis() < round.findEndMillis()).findFirst();
   }
 
-  private Stream<Stall> streamStalledSteps() {
+  /** An operation is retried, so a pause explains its failure only if it took half of that time. */
+private Optional<Stall> findPauseDuring(RoundsFailure failure) {
+long failureMillis = failure.endMillis() - failure.startMillis();
+return streamAgentPauses()
+ .filter(stall -> 2 * (Math.min(stall.endMillis(), failure.endMillis()) - Math.max(stall.startMillis(), failure.startMillis())) >= failureMillis)
+ .findFirst();
+}
+
+private Stream<Stall> streamStalledSteps() {
     return round.steps().stream()
         .filter(step -> step.failure() == StepObservation.Failure.AGENT_STALLED)
         .map(

@@ -1,5 +1,9 @@
 package org.lossmeter.rules.trial;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.recording.observation.RoundsFailure;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -25,6 +29,7 @@ class StallRulesTest {
   private final List<Event> agentPauses = new ArrayList<>();
   private final Reasons reasons = new Reasons();
   private boolean external;
+private @Nullable RoundsFailure roundsFailure;
 
   @Test
   void stalledStepExplainsAnUnsettledRound() {
@@ -67,12 +72,34 @@ class StallRulesTest {
   void stallAddsNoReasonToAVerifiedRound() {
     addAgentPause(10_000, 25_000);
 
-    new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons);
+    new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons, roundsFailure);
 
     assertThat(reasons.listReasons()).isEmpty();
   }
 
-  private void addAgentPause(long startMillis, long endMillis) {
+  @ParameterizedTest
+@CsvSource({"RESTORE_FAILED, 45000, true", "RESTORE_FAILED, 44999, false", "ROUND_READ_FAILED, 60000, true"})
+void pauseExplainsAFailureIfItTookHalfOfItsTime(ReasonDetail detail, long pauseEndMillis, boolean expected) {
+roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
+addAgentPause(32_000, pauseEndMillis);
+reasons.add(detail, "timeout");
+
+new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons, roundsFailure);
+
+assertThat(reasons.listReasons().contains(Reason.HARNESS_STALLED)).isEqualTo(expected);
+}
+
+@ParameterizedTest
+@CsvSource({"10000, 25000", "40000, 50000"})
+void pauseThatExplainsOnlyOneOfTwoReasonsExplainsNothing(long startMillis, long endMillis) {
+roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
+addAgentPause(startMillis, endMillis);
+reasons.add(ReasonDetail.RESTORE_FAILED, "timeout");
+
+assertThat(isUnsettledRoundExplained(null)).isFalse();
+}
+
+private void addAgentPause(long startMillis, long endMillis) {
     Map<String, String> details =
         Map.of(EventKinds.PAUSE_MILLIS, Long.toString(endMillis - startMillis));
     agentPauses.add(
@@ -81,7 +108,7 @@ class StallRulesTest {
 
   private boolean isUnsettledRoundExplained(@Nullable Failure failure) {
     reasons.add(ReasonDetail.UNSETTLED, "database-1");
-    new StallRules(createRound(failure), roles, agentPauses).explainReasons(reasons);
+    new StallRules(createRound(failure), roles, agentPauses).explainReasons(reasons, roundsFailure);
     return reasons.listReasons().contains(Reason.HARNESS_STALLED);
   }
 
