@@ -11,11 +11,29 @@ class KnownIssueTest {
 
   @Test
   void passesOnlyIfTheAssertionFails() {
-    assertThatCode(() -> KnownIssue.expectFailure(ISSUE_ID, () -> assertThat(1).isZero()))
+    assertThatCode(
+            () ->
+                KnownIssue.expectFailure(
+                    ISSUE_ID, "expected: 0 but was: 1", () -> assertThat(1).isZero()))
         .doesNotThrowAnyException();
-    assertThatThrownBy(() -> KnownIssue.expectFailure(ISSUE_ID, () -> assertThat(0).isZero()))
+    assertThatThrownBy(
+            () ->
+                KnownIssue.expectFailure(
+                    ISSUE_ID, "expected: 0 but was: 1", () -> assertThat(0).isZero()))
         .hasMessageContaining("Known issue example is gone");
-    assertThatThrownBy(() -> KnownIssue.expectFailure(ISSUE_ID, () -> Integer.parseInt(ISSUE_ID)))
+    assertThatThrownBy(
+            () ->
+                KnownIssue.expectFailure(
+                    ISSUE_ID, "expected: 0 but was: 1", () -> Integer.parseInt(ISSUE_ID)))
         .isInstanceOf(NumberFormatException.class);
+  }
+
+  @Test
+  void rejectsAFailureWithAnotherMessage() {
+    assertThatThrownBy(
+            () ->
+                KnownIssue.expectFailure(
+                    ISSUE_ID, "expected: 0 but was: 1", () -> assertThat(2).isZero()))
+        .hasMessageContainingAll("failed without the message", "but was: 2");
   }
 }

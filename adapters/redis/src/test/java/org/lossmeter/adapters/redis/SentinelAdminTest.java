@@ -65,6 +65,7 @@ class SentinelAdminTest {
 
     KnownIssue.expectStatedLimit(
         "unconfirmed-tool-lines",
+        "Expecting code to raise a throwable",
         () ->
             assertThatThrownBy(cluster.getManager()::startMonitoring)
                 .hasMessageContaining("tcp-keepalive"));

@@ -59,7 +59,14 @@ public final class SampleRules {
       }
       if (reasons.contains(Reason.HARNESS_STALLED)
           && !hasOnlyReasons()
-          && hasOnlyReasons(Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY, Reason.RESTORE_FAILED, Reason.ROUND_READ_FAILED)) { return LossBounds.ZERO.equals(bounds) && hasOnlyReasons(Reason.NOT_SETTLED, Reason.RESTORE_FAILED)
+          && hasOnlyReasons(
+              Reason.UNCOVERED_ABSENT,
+              Reason.NOT_SETTLED,
+              Reason.UNREAD_PRIMARY,
+              Reason.RESTORE_FAILED,
+              Reason.ROUND_READ_FAILED)) {
+        return LossBounds.ZERO.equals(bounds)
+                && hasOnlyReasons(Reason.NOT_SETTLED, Reason.RESTORE_FAILED)
             ? RoundClass.EXCLUDED
             : RoundClass.UNCOVERED;
       }

@@ -122,7 +122,9 @@ public final class Reconciler {
         rules.checkUnplannedEvents(reasons);
       }
       new StallRules(observed, rounds.observations.roles(), rounds.agentPauses)
-          .explainReasons(reasons, number == rounds.recordedRoundCount ? rounds.observations.roundsFailure() : null);
+          .explainReasons(
+              reasons,
+              number == rounds.recordedRoundCount ? rounds.observations.roundsFailure() : null);
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts, unverified.countInRound(number));
       Optional<RoleObservation> oldPrimary = rules.findOldPrimary();

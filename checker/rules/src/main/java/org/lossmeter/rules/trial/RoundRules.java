@@ -78,15 +78,17 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     }
   }
 
-  /** The load's clock omits the time of an unmeasured gap, so a pause ends up too early before one. */
-private long findPauseStart(long resumeMillis, long pauseMillis) {
-return rounds.observations.roles().stream()
- .filter(role -> role.unmeasured() && role.millis() <= resumeMillis)
- .mapToLong(RoleObservation::millis)
- .reduce(resumeMillis - pauseMillis, Math::max);
-}
+  /**
+   * The load's clock omits the time of an unmeasured gap, so a pause ends up too early before one.
+   */
+  private long findPauseStart(long resumeMillis, long pauseMillis) {
+    return rounds.observations.roles().stream()
+        .filter(role -> role.unmeasured() && role.millis() <= resumeMillis)
+        .mapToLong(RoleObservation::millis)
+        .reduce(resumeMillis - pauseMillis, Math::max);
+  }
 
-private boolean wasDescribed(String node) {
+  private boolean wasDescribed(String node) {
     return rounds.observations.servers().stream().anyMatch(server -> server.node().equals(node));
   }
 

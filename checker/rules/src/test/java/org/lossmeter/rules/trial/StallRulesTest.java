@@ -1,9 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.recording.observation.RoundsFailure;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties;
@@ -18,6 +16,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.StepObservation.Failure;
 import org.lossmeter.result.ReasonDetail;
@@ -29,7 +28,7 @@ class StallRulesTest {
   private final List<Event> agentPauses = new ArrayList<>();
   private final Reasons reasons = new Reasons();
   private boolean external;
-private @Nullable RoundsFailure roundsFailure;
+  private @Nullable RoundsFailure roundsFailure;
 
   @Test
   void stalledStepExplainsAnUnsettledRound() {
@@ -78,28 +77,33 @@ private @Nullable RoundsFailure roundsFailure;
   }
 
   @ParameterizedTest
-@CsvSource({"RESTORE_FAILED, 45000, true", "RESTORE_FAILED, 44999, false", "ROUND_READ_FAILED, 60000, true"})
-void pauseExplainsAFailureIfItTookHalfOfItsTime(ReasonDetail detail, long pauseEndMillis, boolean expected) {
-roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
-addAgentPause(32_000, pauseEndMillis);
-reasons.add(detail, "timeout");
+  @CsvSource({
+    "RESTORE_FAILED, 45000, true",
+    "RESTORE_FAILED, 44999, false",
+    "ROUND_READ_FAILED, 60000, true"
+  })
+  void pauseExplainsAFailureIfItTookHalfOfItsTime(
+      ReasonDetail detail, long pauseEndMillis, boolean expected) {
+    roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
+    addAgentPause(32_000, pauseEndMillis);
+    reasons.add(detail, "timeout");
 
-new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons, roundsFailure);
+    new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons, roundsFailure);
 
-assertThat(reasons.listReasons().contains(Reason.HARNESS_STALLED)).isEqualTo(expected);
-}
+    assertThat(reasons.listReasons().contains(Reason.HARNESS_STALLED)).isEqualTo(expected);
+  }
 
-@ParameterizedTest
-@CsvSource({"10000, 25000", "40000, 50000"})
-void pauseThatExplainsOnlyOneOfTwoReasonsExplainsNothing(long startMillis, long endMillis) {
-roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
-addAgentPause(startMillis, endMillis);
-reasons.add(ReasonDetail.RESTORE_FAILED, "timeout");
+  @ParameterizedTest
+  @CsvSource({"10000, 25000", "40000, 50000"})
+  void pauseThatExplainsOnlyOneOfTwoReasonsExplainsNothing(long startMillis, long endMillis) {
+    roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
+    addAgentPause(startMillis, endMillis);
+    reasons.add(ReasonDetail.RESTORE_FAILED, "timeout");
 
-assertThat(isUnsettledRoundExplained(null)).isFalse();
-}
+    assertThat(isUnsettledRoundExplained(null)).isFalse();
+  }
 
-private void addAgentPause(long startMillis, long endMillis) {
+  private void addAgentPause(long startMillis, long endMillis) {
     Map<String, String> details =
         Map.of(EventKinds.PAUSE_MILLIS, Long.toString(endMillis - startMillis));
     agentPauses.add(

@@ -84,6 +84,7 @@ class SupervisedServerTest {
 
     KnownIssue.expectStatedLimit(
         "exit-during-patroni-transition",
+        "to be greater than: 0",
         () -> assertThat(server.countUnplannedExits()).isPositive());
   }
 }

@@ -82,7 +82,9 @@ class WorkerTest {
     long uncoveredCount = simulated.countUncoveredWrites(/* machineSurvived= */ true);
     assertThat(uncoveredCount).isLessThanOrEqualTo(300);
     KnownIssue.expectStatedLimit(
-        "slow-writes-uncovered", () -> assertThat(uncoveredCount).isLessThan(100));
+        "slow-writes-uncovered",
+        "to be less than: 100",
+        () -> assertThat(uncoveredCount).isLessThan(100));
   }
 
   @Test
@@ -98,7 +100,9 @@ class WorkerTest {
 
     long errorMillis = simulated.ackStartMillis.get(0) - arrivalMillis;
     KnownIssue.expectStatedLimit(
-        "starved-worker-downtime", () -> assertThat(errorMillis).isBetween(0L, 100L));
+        "starved-worker-downtime",
+        "to be between: [0L, 100L]",
+        () -> assertThat(errorMillis).isBetween(0L, 100L));
   }
 
   @Test

@@ -75,7 +75,10 @@ class SetupTest {
 
     trial.runToRecording();
 
-    KnownIssue.expectStatedLimit("transient-setting-change", this::assertSettingChangeIsRecorded);
+    KnownIssue.expectStatedLimit(
+        "transient-setting-change",
+        "could not find the following element(s): [\"off\"]",
+        this::assertSettingChangeIsRecorded);
   }
 
   private void assertSettingChangeIsRecorded() {

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.lossmeter.database.replication.NodeReport;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.SimulatedNetwork;
 import org.lossmeter.simulation.kernel.Simulator;
 
@@ -130,9 +131,9 @@ final class DatabaseSimulation {
         rollbacks == null ? 0 : rollbacks.getRollbackCount());
   }
 
-  private long drawLatencyNanos() {
-    long maxMillis = !healed && simulator.drawBoolean(LONG_DELAY_PROBABILITY) ? 100 : 3;
-    return random.nextLong(maxMillis * MILLISECOND);
+  private long drawLatencyNanos(RandomStream route) {
+    long maxMillis = !healed && route.drawBoolean(LONG_DELAY_PROBABILITY) ? 100 : 3;
+    return route.nextLong(maxMillis * MILLISECOND);
   }
 
   private void runUntil(String description, BooleanSupplier condition) throws IOException {

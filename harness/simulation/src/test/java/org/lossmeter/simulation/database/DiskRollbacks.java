@@ -30,11 +30,11 @@ final class DiskRollbacks {
     if (simulator.getNowNanos() > endNanos) {
       return;
     }
-    if (!node.hasSnapshot() || simulator.drawBoolean(0.5)) {
+    if (!node.hasSnapshot() || simulator.getRandom("rollbacks").drawBoolean(0.5)) {
       node.takeSnapshot();
     } else {
       node.crashAndRestart(false);
-      if (simulator.drawBoolean(EMPTY_DISK_PROBABILITY)) {
+      if (simulator.getRandom("rollbacks").drawBoolean(EMPTY_DISK_PROBABILITY)) {
         node.wipeDisk();
       } else {
         node.restoreSnapshot();

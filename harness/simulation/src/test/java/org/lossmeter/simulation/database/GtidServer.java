@@ -257,7 +257,7 @@ public final class GtidServer extends SimulatedServer {
     pendingCommits.clear();
     closeConnections();
     if (powerCut && crashDamage != CrashDamage.NONE) {
-      int rowCount = cluster.getSimulator().getRandom().nextInt(MAX_DESTROYED_ROWS);
+      int rowCount = cluster.getSimulator().getRandom(getName()).nextInt(MAX_DESTROYED_ROWS);
       executed
           .subList(Math.max(0, executed.size() - rowCount), executed.size())
           .forEach(transaction -> destroyedIds.add(transaction.writeId()));

@@ -99,7 +99,7 @@ public final class SimulatedCluster<N extends SimulatedServer> {
   /** Draws a duration on either side of the failure detection timeout. */
   long drawFaultNanos() {
     return simulator
-        .getRandom()
+        .getRandom("fault durations")
         .nextLong(4 * options.settings().failover().detectionTimeout().toNanos());
   }
 }

@@ -163,9 +163,9 @@ public final class SimulatedNode extends SimulatedServer {
             .filter(name -> disk.readFile(name).length > 0)
             .toList();
     if (!names.isEmpty()) {
-      String name = simulator.drawElement(names);
+      String name = simulator.getRandom(getName()).drawElement(names);
       byte[] content = disk.readFile(name);
-      content[simulator.getRandom().nextInt(content.length)] ^= (byte) 0xff;
+      content[simulator.getRandom(getName()).nextInt(content.length)] ^= (byte) 0xff;
       disk.replaceFile(name, content);
     }
   }
@@ -215,7 +215,7 @@ public final class SimulatedNode extends SimulatedServer {
   void handleKill(boolean powerCut) {
     database = null;
     if (powerCut) {
-      disk.crash(simulator.getRandom());
+      disk.crash(simulator.getRandom(getName()));
     }
   }
 }

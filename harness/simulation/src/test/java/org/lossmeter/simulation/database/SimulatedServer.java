@@ -26,7 +26,10 @@ public abstract class SimulatedServer {
 
   SimulatedServer(Simulator simulator, String name) {
     this.name = name;
-    diskQueue = new IoPath(simulator, () -> simulator.getRandom().nextLong(MAX_DISK_LATENCY_NANOS));
+    diskQueue =
+        new IoPath(
+            simulator,
+            () -> simulator.getRandom("disk of " + name).nextLong(MAX_DISK_LATENCY_NANOS));
   }
 
   public String getName() {

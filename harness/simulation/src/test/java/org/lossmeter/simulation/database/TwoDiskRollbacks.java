@@ -31,11 +31,11 @@ final class TwoDiskRollbacks {
     if (simulator.getNowNanos() > endNanos) {
       return;
     }
-    if (!restoredNode.hasSnapshot() || simulator.drawBoolean(0.002)) {
+    if (!restoredNode.hasSnapshot() || simulator.getRandom("rollbacks").drawBoolean(0.002)) {
       restoredNode.takeSnapshot();
-    } else if (simulator.drawBoolean(0.002)) {
+    } else if (simulator.getRandom("rollbacks").drawBoolean(0.002)) {
       rollBackDisk(emptiedNode, emptiedNode::wipeDisk);
-    } else if (isCatchingUp(emptiedNode) && simulator.drawBoolean(0.3)) {
+    } else if (isCatchingUp(emptiedNode) && simulator.getRandom("rollbacks").drawBoolean(0.3)) {
       rollBackDisk(restoredNode, restoredNode::restoreSnapshot);
     }
     simulator.scheduleTask(Simulator.MILLISECOND, () -> runUntil(endNanos));

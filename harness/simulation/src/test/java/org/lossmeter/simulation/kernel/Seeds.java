@@ -37,7 +37,12 @@ public record Seeds(long first, long count) {
             .toList();
     if (!failures.isEmpty()) {
       throw new AssertionError(
-          failures.size() + " of " + count + " seeds failed", failures.element());
+          failures.size()
+              + " of "
+              + count
+              + " seeds failed, among them "
+              + failures.element().getMessage().lines().findFirst().orElse(""),
+          failures.element());
     }
     return results;
   }

@@ -2,25 +2,29 @@ package org.lossmeter.simulation.kernel;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** The routes between named hosts, and the probability that a message is lost or duplicated. */
 public final class SimulatedNetwork {
   private record Route(String sender, String receiver) {}
 
   private final Simulator simulator;
-  private final LongSupplier latencyNanos;
+  private final ToLongFunction<RandomStream> latencyNanos;
   private final Map<Route, IoPath> paths = new HashMap<>();
   private double errorProbability;
 
-  public SimulatedNetwork(Simulator simulator, LongSupplier latencyNanos) {
+  public SimulatedNetwork(Simulator simulator, ToLongFunction<RandomStream> latencyNanos) {
     this.simulator = simulator;
     this.latencyNanos = latencyNanos;
   }
 
   public IoPath getPath(String sender, String receiver) {
     return paths.computeIfAbsent(
-        new Route(sender, receiver), route -> new IoPath(simulator, latencyNanos));
+        new Route(sender, receiver),
+        route -> {
+          RandomStream random = simulator.getRandom("route " + sender + " to " + receiver);
+          return new IoPath(simulator, () -> latencyNanos.applyAsLong(random));
+        });
   }
 
   public void setErrorProbability(double probability) {
@@ -29,6 +33,6 @@ public final class SimulatedNetwork {
 
   /** Draws whether a message is lost, or whether it is duplicated. */
   public boolean drawError() {
-    return simulator.drawBoolean(errorProbability);
+    return simulator.getRandom("network errors").drawBoolean(errorProbability);
   }
 }

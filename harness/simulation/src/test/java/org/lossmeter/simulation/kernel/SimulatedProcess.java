@@ -15,7 +15,7 @@ public final class SimulatedProcess {
   private boolean alive = true;
 
   public SimulatedProcess(Simulator simulator) {
-    this(simulator, simulator.getRandom().nextLong() / 4);
+    this(simulator, simulator.getRandom("clock origins").nextLong() / 4);
   }
 
   public SimulatedProcess(Simulator simulator, long clockOriginNanos) {

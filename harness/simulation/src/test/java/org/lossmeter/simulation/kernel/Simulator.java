@@ -1,13 +1,16 @@
 package org.lossmeter.simulation.kernel;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
-/** Virtual time, the event queue, and the run's only source of randomness. */
+/**
+ * Virtual time, the event queue, and the run's only source of randomness. Only the code that draws
+ * a run's scenario uses the unnamed stream, and each simulated component has a named one.
+ */
 public final class Simulator {
   public static final long MILLISECOND = 1_000_000;
 
@@ -21,18 +24,30 @@ public final class Simulator {
     }
   }
 
-  private final Random random;
+  private final long seed;
+  private final RandomStream scenarioRandom;
+  private final Map<String, RandomStream> randomByComponent = new HashMap<>();
   private final PriorityQueue<ScheduledTask> queue = new PriorityQueue<>();
   private long nowNanos;
   private long scheduledCount;
 
   public Simulator(long seed) {
-    // The first values of Random are correlated for consecutive seeds.
-    random = new Random(new SplittableRandom(seed).nextLong());
+    this.seed = seed;
+    scenarioRandom = new RandomStream(seed);
   }
 
-  public Random getRandom() {
-    return random;
+  public RandomStream getRandom() {
+    return scenarioRandom;
+  }
+
+  /** Returns the stream that depends only on the seed and {@code component}. */
+  public RandomStream getRandom(String component) {
+    return randomByComponent.computeIfAbsent(
+        component,
+        name ->
+            new RandomStream(
+                new SplittableRandom(seed).nextLong()
+                    + new SplittableRandom(name.hashCode()).nextLong()));
   }
 
   public long getNowNanos() {
@@ -48,17 +63,11 @@ public final class Simulator {
   }
 
   public boolean drawBoolean(double probability) {
-    return random.nextDouble() < probability;
-  }
-
-  /** Returns a duration of up to {@code maxMillis}; short ones are more likely. */
-  public long drawNanos(long maxMillis) {
-    return (long)
-        (TimeUnit.MILLISECONDS.toNanos(maxMillis) * random.nextDouble() * random.nextDouble());
+    return scenarioRandom.drawBoolean(probability);
   }
 
   public <T> T drawElement(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
+    return scenarioRandom.drawElement(elements);
   }
 
   public void scheduleTask(long delayNanos, Runnable task) {

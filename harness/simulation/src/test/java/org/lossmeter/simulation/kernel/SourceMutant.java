@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** A deliberate bug: one piece of text is replaced in the source file of a production class. */
 public record SourceMutant(String module, String className, String original, String replacement) {
@@ -44,6 +45,21 @@ public record SourceMutant(String module, String className, String original, Str
       }
     }
     return Optional.empty();
+  }
+
+  /** Runs the test {@code methodName} with this bug in place, and returns its failure. */
+  public Optional<Throwable> findTestFailure(
+      Class<?> testClass, String methodName, Path outputDirectory)
+      throws IOException, ReflectiveOperationException {
+    compileClass(outputDirectory);
+    try (MutantLoader loader = new MutantLoader(outputDirectory)) {
+      Class<?> loaded = loader.loadClass(testClass.getName());
+      ReflectionSupport.invokeMethod(
+          loaded.getDeclaredMethod(methodName), ReflectionSupport.newInstance(loaded));
+      return Optional.empty();
+    } catch (AssertionError failure) {
+      return Optional.of(failure);
+    }
   }
 
   private void compileClass(Path outputDirectory) throws IOException {

@@ -3,11 +3,13 @@ package org.lossmeter.simulation.ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** Draws the faults of ledger nodes and links. */
 final class FaultInjector {
   private final Simulator simulator;
+  private final RandomStream random;
   private final LedgerNetwork network;
   private final List<SimulatedNode> nodes;
   private final InvariantChecker checker;
@@ -22,12 +24,13 @@ final class FaultInjector {
       List<SimulatedNode> nodes,
       InvariantChecker checker) {
     this.simulator = simulator;
+    random = simulator.getRandom("faults");
     this.network = network;
     this.nodes = nodes;
     this.checker = checker;
-    minorityOnly = simulator.drawBoolean(0.65);
-    crashProbability = simulator.drawElement(List.of(0.0, 0.3, 0.9));
-    maxFaultMillis = simulator.drawElement(List.of(200, 2_000, 6_000));
+    minorityOnly = random.drawBoolean(0.65);
+    crashProbability = random.drawElement(List.of(0.0, 0.3, 0.9));
+    maxFaultMillis = random.drawElement(List.of(200, 2_000, 6_000));
     impairedUntilNanos = new long[nodes.size()];
   }
 
@@ -38,28 +41,28 @@ final class FaultInjector {
 
   /** Starts the nodes, sometimes one of them seconds late. */
   void startNodes() {
-    SimulatedNode lateNode = simulator.drawBoolean(0.2) ? simulator.drawElement(nodes) : null;
+    SimulatedNode lateNode = random.drawBoolean(0.2) ? random.drawElement(nodes) : null;
     for (SimulatedNode node : nodes) {
-      simulator.scheduleTask(simulator.drawNanos(node == lateNode ? 8_000 : 300), node::start);
+      simulator.scheduleTask(random.drawNanos(node == lateNode ? 8_000 : 300), node::start);
     }
   }
 
   void injectNodeFault() {
-    if (!minorityOnly && simulator.drawBoolean(0.1)) {
+    if (!minorityOnly && random.drawBoolean(0.1)) {
       pauseMajority();
       return;
     }
-    SimulatedNode node = simulator.drawElement(nodes);
+    SimulatedNode node = random.drawElement(nodes);
     long impairedCount = nodes.stream().filter(other -> other == node || isImpaired(other)).count();
     if (minorityOnly && 2 * impairedCount > nodes.size()) {
       return;
     }
-    long durationNanos = simulator.drawNanos(maxFaultMillis);
+    long durationNanos = random.drawNanos(maxFaultMillis);
     impairedUntilNanos[node.getIndex()] =
         Math.max(impairedUntilNanos[node.getIndex()], simulator.getNowNanos() + durationNanos);
-    if (simulator.drawBoolean(crashProbability)) {
+    if (random.drawBoolean(crashProbability)) {
       node.crash(durationNanos);
-    } else if (simulator.drawBoolean(0.5)) {
+    } else if (random.drawBoolean(0.5)) {
       node.pause(durationNanos);
     } else {
       blockLinks(node.getIndex(), 0.7, durationNanos);
@@ -68,11 +71,11 @@ final class FaultInjector {
 
   /** Disk faults may hit any number of nodes: they delay commits, and never invalidate. */
   void injectDiskFault() {
-    SimulatedNode node = simulator.drawElement(nodes);
-    if (simulator.drawBoolean(0.5)) {
-      node.stallDisk(simulator.drawNanos(maxFaultMillis));
+    SimulatedNode node = random.drawElement(nodes);
+    if (random.drawBoolean(0.5)) {
+      node.stallDisk(random.drawNanos(maxFaultMillis));
     } else {
-      node.getDisk().failWrites(simulator.drawNanos(maxFaultMillis));
+      node.getDisk().failWrites(random.drawNanos(maxFaultMillis));
     }
   }
 
@@ -81,8 +84,8 @@ final class FaultInjector {
    */
   void blockLinks(int host, double probability, long durationNanos) {
     for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
-      if (simulator.drawBoolean(probability)) {
-        int direction = simulator.getRandom().nextInt(4);
+      if (random.drawBoolean(probability)) {
+        int direction = random.nextInt(4);
         network.blockLink(host, nodeIndex, direction == 0 ? 0 : durationNanos);
         network.blockLink(nodeIndex, host, direction == 1 ? 0 : durationNanos);
       }
@@ -91,11 +94,11 @@ final class FaultInjector {
 
   private void pauseMajority() {
     List<SimulatedNode> candidates = new ArrayList<>(nodes);
-    Collections.shuffle(candidates, simulator.getRandom());
+    Collections.shuffle(candidates, random);
     List<SimulatedNode> majority =
-        candidates.subList(0, simulator.getRandom().nextInt(nodes.size() / 2, nodes.size()) + 1);
+        candidates.subList(0, random.nextInt(nodes.size() / 2, nodes.size()) + 1);
     if (majority.stream().allMatch(SimulatedNode::isInService)) {
-      long durationNanos = simulator.drawNanos(6_000);
+      long durationNanos = random.drawNanos(6_000);
       majority.forEach(node -> node.pause(durationNanos));
       checker.recordOutage(durationNanos);
     }

@@ -12,6 +12,7 @@ import org.lossmeter.ledger.protocol.MessageCodec;
 import org.lossmeter.ledger.protocol.Network;
 import org.lossmeter.ledger.protocol.Participant;
 import org.lossmeter.simulation.kernel.IoPath;
+import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.SimulatedNetwork;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -24,6 +25,7 @@ final class LedgerNetwork {
   private static final int MAX_HOSTS = 16;
 
   private final Simulator simulator;
+  private final RandomStream random;
   private final List<SimulatedNode> nodes;
   private final SimulatedNetwork routes;
   private final long[] refusedUntilNanos = new long[MAX_HOSTS];
@@ -31,10 +33,11 @@ final class LedgerNetwork {
 
   LedgerNetwork(Simulator simulator, List<SimulatedNode> nodes) {
     this.simulator = simulator;
+    random = simulator.getRandom("network");
     this.nodes = nodes;
-    int maxDelayMillis = simulator.drawElement(List.of(1, 20, 150));
-    routes = new SimulatedNetwork(simulator, () -> simulator.drawNanos(maxDelayMillis));
-    routes.setErrorProbability(simulator.drawElement(List.of(0.0, 0.02, 0.1)));
+    int maxDelayMillis = random.drawElement(List.of(1, 20, 150));
+    routes = new SimulatedNetwork(simulator, route -> route.drawNanos(maxDelayMillis));
+    routes.setErrorProbability(random.drawElement(List.of(0.0, 0.02, 0.1)));
   }
 
   long getTrafficDigest() {
@@ -43,7 +46,7 @@ final class LedgerNetwork {
 
   /** Drops or holds, at random, what {@code sender} sends to {@code receiver}. */
   void blockLink(int sender, int receiver, long durationNanos) {
-    boolean drop = simulator.drawBoolean(0.5);
+    boolean drop = random.drawBoolean(0.5);
     getPath(sender, receiver).failOperations(drop ? durationNanos : 0);
     getPath(sender, receiver).stallOperations(drop ? 0 : durationNanos);
   }
@@ -90,8 +93,7 @@ final class LedgerNetwork {
     path.startOperation(() -> handler.accept(decoded));
     if (routes.drawError()) {
       simulator.scheduleTask(
-          path.computeFaultDelayNanos() + simulator.drawNanos(1_000),
-          () -> handler.accept(decoded));
+          path.computeFaultDelayNanos() + random.drawNanos(1_000), () -> handler.accept(decoded));
     }
   }
 

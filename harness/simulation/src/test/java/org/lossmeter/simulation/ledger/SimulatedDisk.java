@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.Collectors;
 import org.lossmeter.ledger.log.LogFormat;
 import org.lossmeter.ledger.log.LogScanner;
 import org.lossmeter.ledger.log.StreamIndex;
+import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.Simulator;
 import org.lossmeter.storage.MemoryStorage;
 import org.lossmeter.storage.StorageFile;
@@ -25,6 +25,7 @@ final class SimulatedDisk implements StorageFile {
   }
 
   private final Simulator simulator;
+  private final RandomStream random;
   private final MemoryStorage storage = new MemoryStorage();
   private final StorageFile file = storage.openFile(LogFormat.FILE_NAME);
 
@@ -32,8 +33,9 @@ final class SimulatedDisk implements StorageFile {
   private Map<String, Long> durableCounts = Map.of();
   private byte[] previousContent = new byte[0];
 
-  SimulatedDisk(Simulator simulator) {
+  SimulatedDisk(Simulator simulator, int nodeIndex) {
     this.simulator = simulator;
+    random = simulator.getRandom("disk " + nodeIndex);
   }
 
   /** Returns the number of entries of {@code stream} in the fsynced bytes. */
@@ -47,7 +49,6 @@ final class SimulatedDisk implements StorageFile {
   }
 
   void applyDamage(Damage damage) throws IOException {
-    Random random = simulator.getRandom();
     byte[] content = new byte[(int) file.getLength()];
     file.read(ByteBuffer.wrap(content), 0);
     switch (damage) {
@@ -76,9 +77,8 @@ final class SimulatedDisk implements StorageFile {
 
   @Override
   public void append(ByteBuffer source) throws IOException {
-    if (isFailing() && simulator.drawBoolean(0.5)) {
-      file.append(
-          source.limit(source.position() + simulator.getRandom().nextInt(source.remaining())));
+    if (isFailing() && random.drawBoolean(0.5)) {
+      file.append(source.limit(source.position() + random.nextInt(source.remaining())));
       throw new IOException("No space left on device");
     }
     file.append(source);

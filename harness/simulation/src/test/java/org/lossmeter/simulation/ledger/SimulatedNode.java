@@ -11,12 +11,14 @@ import org.lossmeter.ledger.protocol.Membership;
 import org.lossmeter.ledger.protocol.Message;
 import org.lossmeter.ledger.protocol.Network;
 import org.lossmeter.ledger.protocol.NodeState;
+import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** A ledger machine: a disk, and the successive incarnations of the production node on it. */
 final class SimulatedNode {
   private final Simulator simulator;
+  private final RandomStream random;
   private final LedgerNetwork network;
   private final Membership membership;
   private final int index;
@@ -29,11 +31,12 @@ final class SimulatedNode {
 
   SimulatedNode(Simulator simulator, LedgerNetwork network, Membership membership, int index) {
     this.simulator = simulator;
+    random = simulator.getRandom("node " + index);
     this.network = network;
     this.membership = membership;
     this.index = index;
-    disk = new SimulatedDisk(simulator);
-    maxDiskDelayMillis = simulator.drawElement(List.of(2, 30, 300));
+    disk = new SimulatedDisk(simulator, index);
+    maxDiskDelayMillis = random.drawElement(List.of(2, 30, 300));
   }
 
   int getIndex() {
@@ -70,7 +73,7 @@ final class SimulatedNode {
     }
     process.kill();
     try {
-      disk.applyDamage(simulator.drawElement(List.of(SimulatedDisk.Damage.values())));
+      disk.applyDamage(random.drawElement(List.of(SimulatedDisk.Damage.values())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -95,9 +98,9 @@ final class SimulatedNode {
   private LedgerNode createNode(Network peers) {
     LogExecutors executors =
         new LogExecutors(
-            task -> process.scheduleTask(simulator.drawNanos(1), appendFlush(task)),
+            task -> process.scheduleTask(random.drawNanos(1), appendFlush(task)),
             task -> process.scheduleTask(drawWriteDelayNanos(), task),
-            task -> process.scheduleTask(simulator.drawNanos(maxDiskDelayMillis), task));
+            task -> process.scheduleTask(random.drawNanos(maxDiskDelayMillis), task));
     try {
       return new LedgerNode(
           membership, new NodeIdentity("attempt", index, incarnation), disk, executors, peers);
@@ -108,7 +111,7 @@ final class SimulatedNode {
 
   private long drawWriteDelayNanos() {
     return Math.max(0, diskStalledUntilNanos - simulator.getNowNanos())
-        + simulator.drawNanos(maxDiskDelayMillis);
+        + random.drawNanos(maxDiskDelayMillis);
   }
 
   private Runnable appendFlush(Runnable task) {

@@ -25,7 +25,8 @@ final class SimulatedWriter implements LedgerWriter.Listener {
         network.attachParticipant(
             host, process, nodes -> new StreamWriter(membership, stream, nodes, this));
     process.scheduleRepeatedly(
-        () -> simulator.drawNanos(400), () -> appendEntry(writer, simulator.getRandom()));
+        () -> simulator.getRandom(stream).drawNanos(400),
+        () -> appendEntry(writer, simulator.getRandom(stream)));
   }
 
   String getStream() {

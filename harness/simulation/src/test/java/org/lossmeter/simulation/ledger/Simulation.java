@@ -135,7 +135,7 @@ public final class Simulation {
   /** Repeats {@code action} at random intervals, whose maximum is drawn once per run. */
   private void repeatAction(List<Integer> maxIntervalsMillis, Runnable action) {
     int maxIntervalMillis = simulator.drawElement(maxIntervalsMillis);
-    driver.scheduleRepeatedly(() -> simulator.drawNanos(maxIntervalMillis), action);
+    driver.scheduleRepeatedly(() -> simulator.getRandom().drawNanos(maxIntervalMillis), action);
   }
 
   /** Starts a successor while its predecessors keep running. */
@@ -161,9 +161,9 @@ public final class Simulation {
   private void blockClientLinks() {
     int host = simulator.getRandom().nextInt(nodes.size(), getHostCount());
     if (simulator.drawBoolean(0.05)) {
-      network.refuseConnections(host, simulator.drawNanos(4_000));
+      network.refuseConnections(host, simulator.getRandom().drawNanos(4_000));
     } else {
-      faults.blockLinks(host, 0.4, simulator.drawNanos(4_000));
+      faults.blockLinks(host, 0.4, simulator.getRandom().drawNanos(4_000));
     }
   }
 
@@ -175,7 +175,7 @@ public final class Simulation {
     if (simulator.drawBoolean(0.15)) {
       process.kill();
     } else {
-      process.pause(simulator.drawNanos(6_000));
+      process.pause(simulator.getRandom().drawNanos(6_000));
     }
   }
 

@@ -35,9 +35,9 @@ enum DatabaseModel {
   }
 
   SimulatedCluster<?> createCluster(Simulator simulator, TrialSettings settings) {
-    int maxLatencyMillis = simulator.drawElement(List.of(1, 5, 30));
+    int maxLatencyMillis = simulator.getRandom("network").drawElement(List.of(1, 5, 30));
     SimulatedNetwork network =
-        new SimulatedNetwork(simulator, () -> simulator.drawNanos(maxLatencyMillis));
+        new SimulatedNetwork(simulator, random -> random.drawNanos(maxLatencyMillis));
     SimulatedCluster.Options options =
         new SimulatedCluster.Options(
             settings,

@@ -11,6 +11,7 @@ import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.simulation.database.GtidServer;
+import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
 
@@ -21,6 +22,7 @@ final class FailureInjector {
 
   private final TrialEnvironment environment;
   private final Simulator simulator;
+  private final RandomStream random;
   private final Scenario scenario;
   private final List<MachineFailure> pendingFailures;
   private Runnable rowReturn;
@@ -30,6 +32,7 @@ final class FailureInjector {
   FailureInjector(TrialEnvironment environment, Scenario scenario) {
     this.environment = environment;
     this.simulator = environment.getSimulator();
+    random = simulator.getRandom("hidden rows");
     this.scenario = scenario;
     pendingFailures = new ArrayList<>(scenario.machineFailures());
   }
@@ -81,7 +84,7 @@ final class FailureInjector {
   private void failMachine(MachineFailure failure) {
     SimulatedMachine machine = environment.getMachine(failure.process());
     if (machine.getProcess().isAlive() && !environment.failures().hasAttemptEnded()) {
-      environment.truth().recordMachineFailure(failure, environment.listPrimaries());
+      environment.truth().recordMachineFailure(failure);
       environment.failures().recordMachineFailure(failure);
 
       machine.injectFailure(failure);
@@ -110,13 +113,13 @@ final class FailureInjector {
   }
 
   private void toggleOldRows() {
-    if (scenario.database() != DatabaseModel.GTID_HIDING_OLD_ROWS || simulator.drawBoolean(0.4)) {
+    if (scenario.database() != DatabaseModel.GTID_HIDING_OLD_ROWS || random.drawBoolean(0.4)) {
       return;
     }
     if (rowReturn == null) {
-      GtidServer server = (GtidServer) simulator.drawElement(environment.cluster().getNodes());
+      GtidServer server = (GtidServer) random.drawElement(environment.cluster().getNodes());
       Set<Integer> hiddenIds = new HashSet<>(server.readLogIds());
-      rowReturn = server.hideOldRows(simulator.getRandom().nextInt(1, MAX_HIDDEN_ROWS));
+      rowReturn = server.hideOldRows(random.nextInt(1, MAX_HIDDEN_ROWS));
       server.readLogIds().forEach(hiddenIds::remove);
       environment.truth().recordHiddenRows(hiddenIds);
     } else {

@@ -40,7 +40,7 @@ final class GroundTruth {
   record Ack(int writeId, long sendNanos, Promotion primary) {}
 
   /**
-   * The acks that one of {@code primaries} lacked when a round's restore began, or the trial had
+   * The acks that one of {@code primaries} lacked at a round's last read, or when the trial had
    * ended.
    */
   record RoundEnd(long nanos, List<Promotion> primaries, Set<Integer> missingWriteIds) {}
@@ -71,9 +71,6 @@ final class GroundTruth {
   private RoundEnd finalRead;
   private RoundEnd endAtLastRead;
   private final Set<Integer> hiddenWriteIds = new HashSet<>();
-
-  /** Ends the round if a machine fails between its last read and its restore. */
-  private RoundEnd endBeforeFailure;
 
   private int writtenRecordingCount;
   private boolean roundOpen;
@@ -110,10 +107,7 @@ final class GroundTruth {
   }
 
   /** A pause within the tolerated idle time counts as the start of a step that is under way. */
-  void recordMachineFailure(MachineFailure failure, List<? extends SimulatedServer> primaries) {
-    if (endBeforeFailure == null) {
-      endBeforeFailure = observeEnd(primaries);
-    }
+  void recordMachineFailure(MachineFailure failure) {
     if (firstStepPending && failure.isPause() && failure.durationMillis() <= MAX_IDLE_MILLIS) {
       recordDisruption();
     }
@@ -123,18 +117,14 @@ final class GroundTruth {
     hiddenWriteIds.addAll(writeIds);
   }
 
-  /**
-   * Must run before each part of a restore changes a node. If the primary stepped down after the
-   * round's read and {@code primaries} is empty, the round ends at that read.
-   */
-  void recordRestore(List<? extends SimulatedServer> primaries) {
+  /** Must run before each part of a restore changes a node. The round has ended at its read. */
+  void recordRestore() {
     restoreNanos.add(simulator.getNowNanos());
 
     firstStepPending = false;
     if (roundOpen) {
       roundOpen = false;
-      RoundEnd end = endBeforeFailure == null ? observeEnd(primaries) : endBeforeFailure;
-      roundEnds.add(end.primaries().isEmpty() ? endAtLastRead : end);
+      roundEnds.add(endAtLastRead);
     }
   }
 
@@ -170,9 +160,8 @@ final class GroundTruth {
   }
 
   /** Keeps the writes that were in the node's state at every attempt of the read {@code name}. */
-  void recordRead(String name, SimulatedServer node) {
-    endAtLastRead = observeEnd(List.of(node));
-    endBeforeFailure = null;
+  void recordRead(String name, SimulatedServer node, List<? extends SimulatedServer> primaries) {
+    endAtLastRead = observeEnd(primaries.isEmpty() ? List.of(node) : primaries);
     Set<Integer> state = node.readStateIds();
     List<Integer> missingIds = hiddenWriteIds.stream().filter(id -> !state.contains(id)).toList();
     missingAtReads.addAll(missingIds);
@@ -228,7 +217,7 @@ final class GroundTruth {
     return roundOpen;
   }
 
-  /** A round that was read, and whose restore never changed a node, ends at that read. */
+  /** {@code lastRoundRead} adds the open round, whose restore never changed a node. */
   List<RoundEnd> listRoundEnds(boolean lastRoundRead) {
     return roundOpen && lastRoundRead
         ? Stream.concat(roundEnds.stream(), Stream.of(endAtLastRead)).toList()

@@ -30,24 +30,17 @@ class GroundTruthTest {
     truth.observeNode(primary);
     truth.recordRoundStart();
     recordAck(MISSING_WRITE_ID);
-    truth.recordRead("read", primary);
+    truth.recordRead("read", primary, List.of(primary));
   }
 
   @Test
-  void roundEndsAtItsReadIfNoPrimaryRemainsAtTheRestore() {
-    truth.recordRestore(List.of());
+  void roundEndsAtItsRead() {
+    recordAck(MISSING_WRITE_ID - 1);
+
+    truth.recordRestore();
 
     assertThat(getRoundEnd().primaries()).containsExactly(truth.getPromotion(primary));
     assertThat(getRoundEnd().missingWriteIds()).containsExactly(MISSING_WRITE_ID);
-  }
-
-  @Test
-  void roundEndsAtTheRestoreIfAPrimaryRemains() {
-    recordAck(MISSING_WRITE_ID - 1);
-    truth.recordRestore(List.of(primary));
-
-    assertThat(getRoundEnd().missingWriteIds())
-        .containsExactlyInAnyOrder(MISSING_WRITE_ID, MISSING_WRITE_ID - 1);
   }
 
   @Test

@@ -18,13 +18,13 @@ enum Layout {
   SPREAD;
 
   List<ProcessPlan> placeProcesses(Simulator simulator, TrialSettings settings) {
-    int machineCount = simulator.drawElement(List.of(1, 4));
+    int machineCount = simulator.getRandom("layout").drawElement(List.of(1, 4));
     List<ProcessPlan> processes = new ArrayList<>();
     for (Role role : Role.values()) {
       for (int number = 1; number <= settings.countProcesses(role); number++) {
         int machineIndex =
             switch (this) {
-              case RANDOM -> simulator.getRandom().nextInt(machineCount);
+              case RANDOM -> simulator.getRandom("layout").nextInt(machineCount);
               case COMPACT -> role == Role.LEDGER ? number : 0;
               case SPREAD -> processes.size();
             };

@@ -186,7 +186,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   public CompletableFuture<Void> restoreNode(
       int round, String node, String primary, String cursor, Duration expiry) {
     SimulatedCluster cluster = environment.cluster();
-    environment.truth().recordRestore(environment.listPrimaries());
+    environment.truth().recordRestore();
     if (!cluster.getNode(primary).isPrimary() || cluster.getNode(node).isPrimary()) {
       return CompletableFuture.failedFuture(new IOException(primary + " is not the only primary"));
     }

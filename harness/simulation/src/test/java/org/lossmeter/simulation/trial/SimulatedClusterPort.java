@@ -47,7 +47,7 @@ final class SimulatedClusterPort implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> restoreReplication(String primary) {
-    truth.recordRestore(environment.listPrimaries());
+    truth.recordRestore();
     List<String> replicas =
         cluster.getNodeNames().stream().filter(node -> !node.equals(primary)).toList();
     return getStatus(primary)

@@ -1,9 +1,12 @@
 package org.lossmeter.simulation.trial;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rpc.RpcException;
@@ -17,6 +20,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 /** One machine with its agent, and the ways in which they fail. */
 final class SimulatedMachine implements Host {
   static final long LEASE_MILLIS = HarnessFailureRules.AGENT_LEASE.toMillis();
+  private static final long MAX_UNRECORDED_PAUSE_MILLIS = 1_000;
 
   private final TrialEnvironment environment;
   private final Simulator simulator;
@@ -83,7 +87,6 @@ final class SimulatedMachine implements Host {
         : Futures.createCompleted();
   }
 
-  /** Draws no random number unless the machine hosts more than ledger nodes. */
   void injectFailure(MachineFailure failure) {
     long durationNanos = failure.durationMillis() * Simulator.MILLISECOND;
     switch (failure.kind()) {
@@ -114,13 +117,28 @@ final class SimulatedMachine implements Host {
 
   private void pauseAgent(MachineFailure failure) {
     agentProcess.pause(failure.durationMillis() * Simulator.MILLISECOND);
-    if (!failure.isPause()) {
+    if (failure.isPause()) {
+      agentProcess.runTask(() -> recordPause(failure.durationMillis()));
+    } else {
       agentProcess.runTask(
           () -> {
             attemptActive = false;
             stopProcesses(false);
           });
     }
+  }
+
+  private void recordPause(long pauseMillis) {
+    Map<String, String> details = Map.of(EventKinds.PAUSE_MILLIS, Long.toString(pauseMillis));
+    listProcesses().stream()
+        .map(SupervisedProcess::getPlan)
+        .filter(plan -> plan.role().isUnderTest() && pauseMillis > MAX_UNRECORDED_PAUSE_MILLIS)
+        .findFirst()
+        .ifPresent(
+            plan ->
+                agent.appendEvent(
+                    new Event("agent", EventKinds.AGENT_PAUSED, plan.name(), details)
+                        .withMillis(simulator.getNowMillis())));
   }
 
   private void killAgent(boolean powerCut) {

@@ -90,8 +90,10 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     if (!node.isBacklogApplied()) {
       return awaitDelay(POLL_INTERVAL_NANOS).thenCompose(unused -> scanNewRows(request));
     }
-    environment.truth().recordRead(request.name(), node);
-    boolean complete = request.cursor().isEmpty() || environment.getSimulator().drawBoolean(0.1);
+    environment.truth().recordRead(request.name(), node, environment.listPrimaries());
+    boolean complete =
+        request.cursor().isEmpty()
+            || environment.getSimulator().getRandom("reads").drawBoolean(0.1);
     return scanNode(node, complete ? 0 : Integer.parseInt(request.cursor()));
   }
 
@@ -163,7 +165,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
         new NewRows(
             new ReadRows(scanner.apply(stateIds), scanner.apply(node.readLogIds())),
             stateIds.stream().filter(skippedIds::contains).count());
-    return awaitDelay(environment.getSimulator().drawNanos(MAX_READ_MILLIS))
+    return awaitDelay(environment.getSimulator().getRandom("reads").drawNanos(MAX_READ_MILLIS))
         .thenApply(unused -> rows);
   }
 

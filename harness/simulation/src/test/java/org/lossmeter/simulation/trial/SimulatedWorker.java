@@ -91,7 +91,8 @@ final class SimulatedWorker implements WorkerApi {
     process.scheduleRepeatedly(() -> 100 * Simulator.MILLISECOND, sampler::recordSample);
     long tickNanos = TimeUnit.SECONDS.toNanos(load.workers()) / load.rate();
     process.scheduleRepeatedly(
-        () -> environment.getSimulator().getRandom().nextLong(2 * tickNanos), this::handleTick);
+        () -> environment.getSimulator().getRandom(plan.name()).nextLong(2 * tickNanos),
+        this::handleTick);
   }
 
   SimulatedProcess getProcess() {

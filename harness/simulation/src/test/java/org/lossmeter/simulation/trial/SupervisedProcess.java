@@ -93,7 +93,8 @@ final class SupervisedProcess implements Host {
     if (!process.isAlive() && start.isDone()) {
       start = new CompletableFuture<>();
       simulator.scheduleTask(
-          MIN_START_NANOS + simulator.drawNanos(MAX_EXTRA_START_MILLIS),
+          MIN_START_NANOS
+              + simulator.getRandom("start of " + plan.name()).drawNanos(MAX_EXTRA_START_MILLIS),
           () -> {
             if (!retired && !process.isAlive()) {
               launchProcess();

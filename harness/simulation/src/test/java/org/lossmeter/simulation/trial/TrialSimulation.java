@@ -39,6 +39,7 @@ final class TrialSimulation {
   record Summary(
       Recording recording,
       TrialResult result,
+      GroundTruth truth,
       List<MachineFailure> machineFailures,
       int unexcusedLossRounds,
       long eventCount) {
@@ -124,6 +125,7 @@ final class TrialSimulation {
     return new Summary(
         recording,
         result,
+        truth,
         failures.getMachineFailures(),
         failures.countUnexcusedRounds(losses, result),
         simulator.getEventCount());

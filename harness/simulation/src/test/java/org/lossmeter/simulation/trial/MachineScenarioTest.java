@@ -1,0 +1,178 @@
+package org.lossmeter.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.DISK_FULL;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.REFUSING;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.REPLACED;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.RESTARTED;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.SILENT;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.STOPPED_PROCESS;
+
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.Verdict;
+
+/**
+ * Named scenarios in which the failure of machines must change no round that it did not disturb.
+ */
+class MachineScenarioTest {
+  /** A restarted agent is noticed at once, and a silent one only after its lease. */
+  @Test
+  void attemptIsDatedFromItsEarliestMachineFailure() {
+    NamedScenario.createSafePreset(
+            "one-way-partition", 4, "failover.detection_timeout=3s", "failover.deadline=8s")
+        .addMachineFailure(REPLACED, "failover-manager", 1, Stage.FAULT_START, 16, 700)
+        .addMachineFailure(RESTARTED, "worker-2", 2, Stage.MARKER, 25, 65_600)
+        .runUntilReached(
+            "a second machine failed after a round without a manager",
+            run -> run.countMachineFailures() == 2);
+  }
+
+  @Test
+  void silentMachineDuringTheRestoreLeavesNoUnresolvedRound() {
+    NamedScenario.createSafePreset(
+            "one-way-partition", 2, "failover.detection_timeout=3s", "failover.deadline=8s")
+        .addMachineFailure(SILENT, "database-3", 1, Stage.RESTORE, 7, 16_750)
+        .runUntilReached(
+            "a replica's machine paused for longer than the restore waits",
+            run -> run.countMachineFailures() == 1);
+  }
+
+  @Test
+  void silentMachineOfTheManagerDuringAFailoverLeavesNoUnresolvedRound() {
+    NamedScenario.createSafePreset("kill-9", 2)
+        .addMachineFailure(SILENT, "failover-manager", 1, Stage.STEP, 0, 24_000)
+        .runUntilReached(
+            "no primary was elected in time",
+            run -> run.streamElectionMillis().noneMatch(millis -> millis < 20_000));
+  }
+
+  @Test
+  void silentMachineOfTheManagerDuringTheLastFailoverLeavesNoUnresolvedRound() {
+    NamedScenario scenario =
+        NamedScenario.createSafePreset("kill-9", 1)
+            .addMachineFailure(SILENT, "failover-manager", 1, Stage.STEP, 0, 55_000);
+
+    Throwable violation =
+        catchThrowable(
+            () ->
+                scenario.runUntilReached(
+                    "the final read found no primary",
+                    run -> run.getResult().verdict() == Verdict.INVALID));
+
+    KnownIssue.expectFailure(
+        "pause-outlasts-final-read",
+        "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+        () -> assertThat(violation).isNull());
+  }
+
+  @Test
+  void lossOfTheWorkersEventsChangesNoFinishedRound() {
+    NamedScenario.createSafePreset(
+            "cluster-power-cut", 4, "replication.mode=sync", "failover.detection_timeout=600ms")
+        .setDatabase(DatabaseModel.GTID)
+        .setLayout(Layout.COMPACT)
+        .addMachineFailure(LOST, "database-1", 2, Stage.MARKER, 0, 0)
+        .runUntilReached(
+            "the workers' machine was lost after round 1",
+            run ->
+                run.getResult().roundFindings().stream()
+                    .anyMatch(round -> round.number() == 1 && round.finished()));
+  }
+
+  @Test
+  void findingsOfAMovedControllerAgreeWithTheResult() {
+    new NamedScenario("fault.count=3", "load.duration=9s", "failover.detection_timeout=1500ms")
+        .setDatabase(DatabaseModel.GTID_DESTROYING_STATE_AND_LOG)
+        .setLayout(Layout.COMPACT)
+        .setSteps(
+            """
+            name: fault, action: switchover
+            action: link-stall, target: primary, peers: [peers, clients], direction: inbound
+            action: power-cut, target: primary
+            action: restart, target: primary
+            action: wait, duration: 2400ms""")
+        .addMachineFailure(SLOW_AGENT, "controller", 3, Stage.MARKER, 0, 24_000)
+        .addMachineFailure(DISK_FULL, "worker-2", 1, Stage.FINAL_READ, 5, 1_600)
+        .runUntilReached(
+            "the controller's agent paused, and the workers' disk filled",
+            run -> run.countMachineFailures() == 2);
+  }
+
+  /** The commit waits for a replica that is gone, so it is logged and not visible. */
+  @Test
+  void waitingCommitOfALostWorkerIsNoAnomaly() {
+    assertThat(
+            new NamedScenario("load.timeout=5s", "fault.requires_failover=false")
+                .setSteps("name: fault, action: signal, signal: kill, target: replicas")
+                .addProcessFailure(
+                    random -> new Scenario.Failure("worker-1", random.nextInt(3_500, 5_000), 0))
+                .runUntilReached(
+                    "an uncovered write was only in the log",
+                    run ->
+                        run.getResult().counts() != null
+                            && run.getResult().counts().uncoveredLogOnly() > 0))
+        .allSatisfy(run -> assertThat(run.getResult().reasons()).doesNotContain(Reason.ANOMALY));
+  }
+
+  @Test
+  void ackThatNeverReachedTheLedgerStillShowsServiceByAPrimary() {
+    new NamedScenario(
+            "replication.mode=async",
+            "failover.detection_timeout=600ms",
+            "failover.require_quorum=false",
+            "fault.requires_failover=false")
+        .setDatabase(DatabaseModel.GTID_DESTROYING_STATE)
+        .setSteps(
+            """
+            name: fault, action: link-stall, target: primary, peers: peers
+            action: wait, duration: 800ms
+            action: power-cut, target: primary
+            action: wait, until: promotion
+            action: power-cut, target: replica-1
+            action: heal
+            action: restart, target: primary
+            action: wait, duration: 700ms""")
+        .addMachineFailure(REPLACED, "worker-2", 1, Stage.SETTLE, 7, 1_300)
+        .runUntilReached(
+            "a worker was lost after a second failover",
+            run -> run.countMachineFailures() == 1 && run.streamElectionMillis().count() >= 2);
+  }
+
+  @Test
+  void fullDiskOfALedgerMachineThatHostsTheControllerIsAHarnessFailure() {
+    NamedScenario.createSafePreset(
+            "one-way-partition", 2, "failover.detection_timeout=3s", "failover.deadline=8s")
+        .setLayout(Layout.COMPACT)
+        .addMachineFailure(SILENT, "database-3", 1, Stage.LOAD_START, 1_000, 24_000)
+        .addMachineFailure(DISK_FULL, "ledger-1", 1, Stage.READ, 0, 1_800)
+        .runUntilReached(
+            "the controller moved before a ledger node's disk filled",
+            run ->
+                run.countMachineFailures() == 2
+                    && run.getResult()
+                        .reasonDetails()
+                        .toString()
+                        .contains("controller is on a machine whose disk was full"));
+  }
+
+  /** The restore fails, and the controller is then lost and replaced. */
+  @Test
+  void failedRestoreBeforeATakeoverHasTheSameRoundInFindingsAndResult() {
+    new NamedScenario("fault.count=3", "load.duration=9s", "failover.detection_timeout=1500ms")
+        .setSteps("name: fault, action: signal, signal: kill, target: primary")
+        .addMachineFailure(
+            random ->
+                new MachineFailure(
+                    STOPPED_PROCESS, "database-2", 1, Stage.RESTORE, random.nextInt(3_000), 13_700))
+        .addMachineFailure(REFUSING, "controller", 1, Stage.LOAD_END, 41, 0)
+        .runUntilReached(
+            "the rounds ended after a failed restore, and another controller finished the trial",
+            run ->
+                run.countMachineFailures() == 2 && run.getObservations().roundsFailure() != null);
+  }
+}

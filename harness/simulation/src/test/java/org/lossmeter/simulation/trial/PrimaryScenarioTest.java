@@ -1,0 +1,222 @@
+package org.lossmeter.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
+
+import org.junit.jupiter.api.Test;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.NodeRole;
+
+/** Named scenarios in which the polls do not show which node is the latest primary. */
+class PrimaryScenarioTest {
+  private static final String ASYNC = "replication.mode=async";
+  private static final String RESTART_AS_PRIMARY = "failover.restart_as_primary=true";
+
+  @Test
+  void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
+    new NamedScenario(ASYNC, RESTART_AS_PRIMARY, "failover.detection_timeout=600ms")
+        .setSteps(
+            random ->
+                """
+                action: link-stall, target: primary, peers: peers
+                name: fault, action: power-cut, target: primary
+                action: wait, duration: %dms
+                action: restart, target: primary
+                action: wait, duration: 550ms"""
+                    .formatted(random.nextInt(100, 600)))
+        .runUntilReached(
+            "a restart followed its successor's election within 100 ms",
+            run -> run.streamRestartLeads().anyMatch(millis -> millis < 0 && millis > -100));
+  }
+
+  @Test
+  void stalePrimaryThatRepliesFirstAfterAGapIsNotTheLatest() {
+    new NamedScenario(ASYNC, "fault.type=split-brain", "failover.detection_timeout=1500ms")
+        .addProcessFailure(
+            random -> new Scenario.Failure("controller", random.nextInt(3_500, 8_000), 2_900))
+        .runUntilReached(
+            "two primaries served clients during a gap in the polls",
+            run ->
+                run.hasRole(NodeRole.UNOBSERVED)
+                    && run.hasAckOfDeposedPrimary()
+                    && run.countLost() > 0);
+  }
+
+  @Test
+  void successorThatMissesPollsMakesItsPredecessorNoNewPrimary() {
+    assertThat(
+            new NamedScenario(ASYNC, "failover.detection_timeout=3s", "failover.deadline=8s")
+                .setSteps(
+                    """
+                    name: fault, action: link-reset, target: primary, peers: peers
+                    action: wait, until: promotion
+                    action: wait, duration: 1400ms
+                    action: signal, signal: stop, target: replicas, duration: 2300ms
+                    action: wait, duration: 3s""")
+                .runUntilReached(
+                    "the successor missed polls while its predecessor served clients",
+                    run ->
+                        run.hasSuccessorThatTurned(NodeRole.UNREACHABLE)
+                            && run.hasAckOfDeposedPrimary()))
+        .allMatch(run -> run.getResult().lossBounds().upper() == run.countLost());
+  }
+
+  /** Without its manager, the former primary is never demoted. */
+  @Test
+  void successorOnALostMachineIsNotReplacedByItsPredecessor() {
+    NamedScenario.createSafePreset("one-way-partition", 1, "failover.detection_timeout=600ms")
+        .addMachineFailure(LOST, "failover-manager", 1, Stage.SETTLE, 0, 0)
+        .addMachineFailure(LOST, "database-2", 1, Stage.SETTLE, 0, 0)
+        .runUntilReached(
+            "the successor's machine was lost",
+            run ->
+                run.countMachineFailures() == 2
+                    && run.listServingPrimaries().size() == 2
+                    && run.listServingPrimaries().get(1).node().equals("database-2"));
+  }
+
+  /** The successor's agent pauses, and so cannot end the stall of its links. */
+  @Test
+  void successorThatAnUnfinishedStepCutsOffIsAwaited() {
+    new NamedScenario(ASYNC)
+        .setSteps(
+            """
+            name: fault, action: link-stall, target: primary, peers: peers
+            action: wait, until: promotion
+            action: wait, duration: 1s
+            name: cut, action: link-stall, target: current-primary, peers: [controller, failover-manager]
+            action: wait, duration: 4s""")
+        .addMachineFailure(
+            random ->
+                new MachineFailure(
+                    SLOW_AGENT, "database-" + random.nextInt(2, 4), 1, Stage.STEP, 3_000, 25_000))
+        .runUntilReached(
+            "a paused agent kept the successor cut off",
+            run ->
+                run.streamSteps("cut")
+                    .anyMatch(step -> step.lastsBeyond(step.startMillis() + 20_000)));
+  }
+
+  @Test
+  void lateMarkerDoesNotVerifyARestartedPrimary() {
+    new NamedScenario(
+            ASYNC,
+            RESTART_AS_PRIMARY,
+            "failover.detection_timeout=1500ms",
+            "load.timeout=2s",
+            "harness_faults=[{at: fault, steps: [{action: link-stall, target: controller, peers: clients, duration: 2100ms}]}]")
+        .setSteps(
+            """
+            name: fault, action: power-cut, target: primary
+            action: restart, target: primary
+            action: wait, duration: 600ms
+            action: link-stall, target: primary, peers: all
+            action: wait, duration: 2s""")
+        .runUntilReached(
+            "a restart served clients before their markers",
+            run -> !run.listServingRestarts().isEmpty());
+  }
+
+  /** A later round loses the same acks, which must not shrink the first round's upper bound. */
+  @Test
+  void laterLossKeepsTheBoundOfAnUnreadPrimary() {
+    new NamedScenario(
+            ASYNC,
+            RESTART_AS_PRIMARY,
+            "fault.count=3",
+            "load.duration=9s",
+            "fault.requires_failover=false")
+        .setSteps(
+            """
+            name: fault, action: link-stall, target: primary, peers: peers
+            action: wait, duration: 2s
+            action: power-cut, target: primary
+            action: wait, until: promotion
+            action: signal, signal: kill, target: replica-1
+            action: signal, signal: kill, target: replica-2
+            action: heal
+            action: restart, target: primary""")
+        .runUntilReached(
+            "a primary returned after its successor had served clients",
+            run -> run.streamRestartLeads().anyMatch(millis -> millis < 0));
+  }
+
+  @Test
+  void primaryThatReturnsUnseenWithoutOldRowsRaisesTheUpperBound() {
+    new NamedScenario(
+            "failover.detection_timeout=600ms",
+            "fault.count=3",
+            "load.duration=9s",
+            "fault.requires_failover=false",
+            "harness_faults=[{at: fault, steps: [{action: link-stall, target: controller, peers: databases, duration: 4s}]}]")
+        .setDatabase(DatabaseModel.GTID_HIDING_OLD_ROWS)
+        .setSteps(
+            """
+            name: fault, action: link-stall, target: primary, peers: peers
+            action: wait, duration: 1500ms
+            action: heal
+            action: wait, duration: 500ms
+            action: switchover
+            action: wait, duration: 1s
+            action: switchover
+            action: wait, duration: 1s""")
+        .runUntilReached(
+            "several primaries served clients unseen, and old rows were hidden",
+            run ->
+                run.listServingPrimaries().size() > 3 && run.hasReason(1, Reason.UNREAD_PRIMARY));
+  }
+
+  @Test
+  void oldRowsThatVanishAndReturnCountInOneRound() {
+    new NamedScenario("replication.mode=sync", "fault.count=4", "load.duration=12s")
+        .setDatabase(DatabaseModel.GTID_HIDING_OLD_ROWS)
+        .setSteps(
+            """
+            name: fault, action: link-stall, target: primary, peers: peers
+            action: wait, until: promotion
+            action: heal
+            action: wait, duration: 1s
+            action: switchover""")
+        .runUntilReached(
+            "a read lacked old rows", run -> !run.summary().truth().getMissingAtReads().isEmpty());
+  }
+
+  /** The simulated truth once ended such a round on the restart, although no client had used it. */
+  @Test
+  void restartInAnOldTermBesideItsSuccessorIsDeposed() {
+    new NamedScenario(ASYNC, RESTART_AS_PRIMARY, "fault.count=2")
+        .setSteps(
+            """
+            name: fault, action: signal, signal: kill, target: primary
+            action: link-stall, target: primary, peers: peers
+            action: wait, until: promotion
+            action: restart, target: primary
+            action: wait, duration: 2600ms""")
+        .addMachineFailure(
+            random ->
+                new MachineFailure(
+                    LOST, "failover-manager", 1, Stage.STEP, random.nextInt(1_500, 5_000), 0))
+        .runUntilReached(
+            "a machine failed while a restart in an old term was writable",
+            run ->
+                run.countMachineFailures() == 1
+                    && run.summary().truth().listPromotions().size() > 2);
+  }
+
+  @Test
+  void roundThatEndsOnADeposedPrimaryListsOnlyTrueLoss() {
+    new NamedScenario(
+            "replication.fallback_timeout=400ms", "fault.count=2", "fault.requires_failover=false")
+        .setSteps(
+            """
+            name: fault, action: link-stall, target: primary, peers: peers
+            action: wait, until: promotion
+            action: wait, duration: 500ms
+            action: signal, signal: kill, target: replica-1
+            action: power-cut, target: replica-2
+            action: heal""")
+        .runUntilReached(
+            "a deposed primary outlived its successor", ScenarioRun::hasAckOfDeposedPrimary);
+  }
+}

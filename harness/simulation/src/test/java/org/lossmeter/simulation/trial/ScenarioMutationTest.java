@@ -1,0 +1,108 @@
+package org.lossmeter.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.api.InstanceOfAssertFactories;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.lossmeter.simulation.kernel.SourceMutant;
+
+/** Disables the branch that a named scenario guards. The scenario must then fail. */
+@Tag("extended")
+class ScenarioMutationTest {
+  private static final String RULES = "checker/rules";
+  private static final String CONTROLLER = "harness/controller";
+
+  private static final SourceMutant SHORT_WINDOW =
+      new SourceMutant(
+          CONTROLLER, "controller.round.RoundSequence", "start.loadInterrupted()", "false");
+
+  static List<Arguments> listDefects() {
+    return List.of(
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "restartJustAfterItsSuccessorsElectionIsANewPrimary",
+            "TRUE_LOSS_IS_WITHIN_BOUNDS",
+            new SourceMutant(
+                RULES, "rules.trial.PrimaryRules", "    checkObservedPrimaries();", "")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "laterLossKeepsTheBoundOfAnUnreadPrimary",
+            "TRUE_LOSS",
+            new SourceMutant(
+                RULES,
+                "rules.trial.UnverifiedAcks",
+                "countedByRound.subList(countedRoundCount, number)",
+                "countedByRound")),
+        describeDefect(
+            LoadScenarioTest.class,
+            "windowAfterAWorkerStopsAtTheRestoresEndHasItsFullLength",
+            "ZERO_LOSS_NEEDS_LOAD",
+            SHORT_WINDOW),
+        describeDefect(
+            LoadScenarioTest.class,
+            "windowAfterARestoreWithoutAcksHasItsFullLength",
+            "ZERO_LOSS_NEEDS_LOAD",
+            SHORT_WINDOW),
+        describeDefect(
+            LoadScenarioTest.class,
+            "pauseOfThePrimaryAcrossTheMarkerCountsInFull",
+            "ZERO_LOSS_NEEDS_LOAD",
+            new SourceMutant(
+                RULES, "rules.trial.LoadRules", "idleMillis > MAX_IDLE_MILLIS", "false")),
+        describeDefect(
+            StepScenarioTest.class,
+            "wipeThatNeverArrivedExplainsNoDamage",
+            "RESTORE_HIDES_NO_DAMAGE",
+            new SourceMutant(RULES, "rules.trial.RestoreRules", "&& hasAffected(step, node)", "")),
+        describeDefect(
+            StepScenarioTest.class,
+            "promotionJustBeforeAStepDoesNotEndItsEffect",
+            "EFFECT_LASTS_UNTIL_REACTION",
+            new SourceMutant(
+                CONTROLLER, "controller.fault.ReactionWatch", ".filter(this::followsEffect)", "")),
+        describeDefect(
+            MachineScenarioTest.class,
+            "attemptIsDatedFromItsEarliestMachineFailure",
+            "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            new SourceMutant(
+                CONTROLLER,
+                "controller.LoadPhase",
+                "context.processWatch().hasSilentAgent()",
+                "false")),
+        describeDefect(
+            MachineScenarioTest.class,
+            "waitingCommitOfALostWorkerIsNoAnomaly",
+            "ANOMALY",
+            new SourceMutant(
+                RULES,
+                "rules.trial.AnomalyFinder",
+                ".union(classes.getIdentities(Outcome.UNCOVERED))",
+                "")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDefects")
+  void scenarioDetectsItsDefect(
+      Class<?> testClass,
+      String scenario,
+      String expectedMessage,
+      SourceMutant mutant,
+      @TempDir Path directory)
+      throws Exception {
+    assertThat(mutant.findTestFailure(testClass, scenario, directory))
+        .get(InstanceOfAssertFactories.THROWABLE)
+        .hasStackTraceContaining(expectedMessage);
+  }
+
+  private static Arguments describeDefect(
+      Class<?> testClass, String scenario, String expectedMessage, SourceMutant mutant) {
+    return Arguments.argumentSet(
+        scenario + " without " + mutant.className(), testClass, scenario, expectedMessage, mutant);
+  }
+}

@@ -1,0 +1,60 @@
+# Named scenarios instead of pinned seeds
+
+## Problem
+
+Each counterexample of the trial simulation was kept as its seed: 41 trial seeds and 3 campaign seeds. One generator drove everything, so any change of timing
+gave a seed another run, and the test still passed. One commit changed at least 33 of 40 pinned runs. With their fixes reverted, seeds 4,711, 86,482 and 3,158,498
+passed. Nothing showed that a seed had stopped guarding its fix.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the seeds, with one random stream per component | A new message still shifts every later draw of its route. Fewer runs change, and as silently |
+| Record each run's random numbers and replay them | Any new message invalidates the recording. Not built |
+| Marks in the production code, as counters that a test reads | They show that a branch ran, but not that it mattered, and put test code into the rules. Not built |
+| State the situation, mark it on the simulated truth, and disable the branch in a mutation test | Chosen |
+
+A scenario tries timings until four runs reach its mark, so a change of timing costs more runs instead of coverage. It fails if the situation no longer occurs. The streams
+are separate anyway, so that a change to one component leaves the others' draws, and a seed's scenario, as they were.
+
+## What replaced each seed
+
+"Mutant" means that the scenario fails with the guarded branch disabled, which `ScenarioMutationTest` repeats.
+
+| Seeds | Scenario | Seen to fail |
+|---|---|---|
+| 4,716 | `restartJustAfterItsSuccessorsElectionIsANewPrimary` | Mutant of the check of replaced primaries. The narrower rule for an unordered start is detected only after about 125 timings |
+| 5,400,126 | `laterLossKeepsTheBoundOfAnUnreadPrimary` | Mutant |
+| 86,482 | `wipeThatNeverArrivedExplainsNoDamage` | Mutant |
+| 91,118 | `attemptIsDatedFromItsEarliestMachineFailure` | Mutant |
+| 7,308,720 | `promotionJustBeforeAStepDoesNotEndItsEffect` | Mutant |
+| 3,194,743; 8,356,388 | `windowAfterAWorkerStopsAtTheRestoresEnd…`, `windowAfterARestoreWithoutAcks…` | Mutant |
+| 3,355,248; 3,480,638 | `pauseOfThePrimaryBeforeAHarmlessFirstStep…`, `pauseOfThePrimaryAcrossTheMarker…` | Mutant |
+| 3,386,723; 3,416,958 | `waitingCommitOfALostWorkerIsNoAnomaly` | Mutant |
+| 8,429,778; campaign 164,069 | `failedRestoreBeforeATakeoverHasTheSameRoundInFindingsAndResult` | Fails on version 0.3.0. The code was removed |
+| 8,560,048 | `switchoverThatTimedOutChangesNoFinishedRound` | Fails on version 0.3.0 |
+| 124,540; 894,762; 6,080,336; 8,512,307; campaign 130,089 | `UnobservedPrimarySimulationTest`, with the hidden restart | The inference rules were removed. The hidden restart fails without the acks' origins |
+| 5,394,683 | `TargetPauseSimulationTest` | Existed before |
+| Campaign 130,488 | `DirectedSimulationTest` | Existed before |
+| 135,663; 2,300,833; 3,158,498 | `successorOnALostMachine…`, `successorThatAnUnfinishedStepCutsOff…` | **Not shown:** both pass with `UnreachableSuccessors` disabled. The freeze before a power cut, which 3,158,498 needed, is gone |
+| 56,685; 132,805; 153,341 | `stalePrimaryThatRepliesFirst…`, `successorThatMissesPolls…` | **Not shown:** both pass with the rules for intermediate reads disabled |
+| 5,026,094; 5,532,326 | `primaryThatReturnsUnseen…`, `lateMarkerDoesNotVerify…` | **Not shown:** their rules were replaced, and both pass without `UnobservedPrimaries` |
+| 68,983; 69,373; 1,032,673 | `outageBeforeTheLoadsClockStarts…`, `windowAfterAHarnessStall…` | **Not shown.** The first one's mark is the longer window itself |
+| 3,399,263; 7,314,048 | `findingsOfAMovedController…`, `lossOfTheWorkersEvents…` | **Not shown:** the code was removed |
+| 128,490; 2,206,647; 3,002,314; 3,022,993; 3,060,386; 5,021,966; 5,354,128; 5,523,053; 8,070,021; campaign 103,783 | One scenario each, or one for two | **Not tried:** they were errors of the simulated truth. `GroundTruthTest` covers two |
+
+## What the scenarios found
+
+Stating a situation and varying its timing reached three failures that the random seeds had not:
+
+- A machine that pauses during a restore left a clean round unresolved. [Fixed](command-expiry.md).
+- A pause that outlasts the final read leaves the attempt unresolved. Open: `pause-outlasts-final-read`.
+- A restart that served clients beside a successor which no poll reached for 2 s gave bounds of 17 to 17 for 92 lacked acks.
+
+**A wrong guess.** Two mutants seemed to be detected by the third scenario. It failed without them too. A mutation test therefore only counts beside a passing scenario.
+
+## The end of a simulated round
+
+The simulated truth ended a round at its restore. In seed 8,560,048 a switchover that had timed out promoted a node between the read and the restore, and the truth charged its
+loss to the finished round. A round now ends at its last read, with every primary of that moment. That also removed a special case for a machine that fails between the two.
