@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The content of a recording's outcomes.csv and origins.csv. */
 final class RecordedOutcomes {
@@ -14,7 +15,7 @@ final class RecordedOutcomes {
   final IdentitySet withTwoOrigins = new IdentitySet();
 
   /** The acks that origins.csv lists for each node; null before format 8. */
-  final Map<String, IdentitySet> originsByNode;
+  final @Nullable Map<String, IdentitySet> originsByNode;
 
   private final Map<String, IdentitySet> writesByOutcome = new HashMap<>();
 

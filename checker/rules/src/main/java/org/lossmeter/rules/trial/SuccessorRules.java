@@ -107,10 +107,10 @@ record SuccessorRules(PrimaryTimeline timeline, List<StepObservation> steps) {
         .filter(promotion -> getHistory().isLastReply(promotion, timeline.getEndMillis()));
   }
 
-  private Stream<RoleObservation> streamSuccessors(RoleObservation promotion) {
+  private Stream<RoleObservation> streamSuccessors(RoleObservation predecessor) {
     return timeline.listIntervals().stream()
         .map(PrimaryInterval::promotion)
-        .filter(other -> timeline.isSuccessor(other, promotion));
+        .filter(promotion -> timeline.isSuccessor(promotion, predecessor));
   }
 
   private RoleObservation getLastPromotion() {
