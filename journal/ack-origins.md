@@ -86,7 +86,8 @@ for exact counts, which was switched off. That change is not kept, and rule test
 - The first version cleared a restarted primary by its position, although it had started just after another node's election and lacked that node's acks. Campaign seed 103,783
   broke `TRUE_LOSS_IS_WITHIN_BOUNDS`; none of the 3,000 trial seeds did. Each restart is now compared with every promotion that may have begun before it.
 - A promotion was assumed to follow its node's last failed poll. But a poll times out a second after the node went silent, and the node can be elected in between. A named
-  scenario gave bounds of 17 to 17 for a loss of 92. A promotion is now dated from the node's last contact.
+  scenario gave bounds of 17 to 17 for a loss of 92, and 72 of its 300 seeds broke the bounds. A promotion is now dated from the node's last contact, and none does. Nor do 6,000 random
+  sequences of restarts, partitions and switchovers while the controller is cut off from some nodes, 252 of which had an unobserved primary.
 - A round whose read has no cut passes its acks to the next round, where their origins looked unobserved.
 
 ## Cost
