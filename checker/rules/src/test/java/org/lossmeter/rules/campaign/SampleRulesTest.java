@@ -262,6 +262,14 @@ class SampleRulesTest {
         Map.of());
   }
 
+  @Test
+  void possibleLossThatFormat2PublishedIsUnresolved() {
+    TrialResult imported =
+        createInvalidResult(InvalidityRules.COORDINATOR_EXIT).withRoundLoss(new LossBounds(0, 1));
+
+    assertThat(AttemptRules.assessAttempt(imported, null).rounds().unresolved()).isOne();
+  }
+
   private TrialResult createInvalidResult(Invalidity invalidity, RoundFindings... findings) {
     builder.invalidity = invalidity;
     return TrialResult.createInvalid(invalidity, builder.reconcile().trial(), List.of(findings));
