@@ -1,5 +1,6 @@
 package org.lossmeter.rules.campaign;
 
+import org.lossmeter.common.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -29,15 +30,19 @@ final class MatchingRules {
       List<Fingerprint> fingerprints) {}
 
   private final Variant variant;
+  private final Function<String, TrialPlan> plans;
   private final List<Fingerprint> fingerprints;
   private final List<Suspect> matches;
 
   /** {@code suspects} is what {@link #listSuspects} returns for the whole pool. */
   MatchingRules(Variant variant, List<Suspect> suspects, Function<String, TrialPlan> plans) {
     this.variant = variant;
+    this.plans = plans;
     this.fingerprints =
         variant.trials().stream()
-            .map(trial -> plans.apply(trial.settingsDigest()).system())
+            .map(TrialSummary::settingsDigest)
+            .distinct()
+            .map(digest -> plans.apply(digest).system())
             .distinct()
             .map(planned -> Fingerprints.ofVariant(variant, planned))
             .toList();
@@ -75,18 +80,20 @@ final class MatchingRules {
 
   /**
    * A control is meant to lose writes, which may be under a fault that nobody promises to survive.
-   * Its loss therefore blocks only a profile that runs the same type of fault.
+   * Its loss therefore blocks only a profile that runs a fault of the same name or steps.
    */
   List<ProfileSummary.Reference> listBlockingProfiles() {
-    Set<String> faults =
-        variant.planned().stream().map(TrialSummary::fault).collect(Collectors.toSet());
+    List<TrialSummary> faults =
+        Lists.groupBy(variant.planned(), TrialSummary::settingsDigest).values().stream()
+            .map(trials -> trials.get(0))
+            .toList();
     return matches.stream()
         .filter(
             suspect ->
                 suspect.trial().expectation() == Expectation.ZERO_LOSS
                     ? rulesOutYes(suspect.attempt())
                     : AttemptRules.hasMissingAck(suspect.attempt())
-                        && faults.contains(suspect.trial().fault()))
+                        && faults.stream().anyMatch(fault -> hasSameFault(fault, suspect.trial())))
         .map(
             suspect ->
                 new ProfileSummary.Reference(
@@ -116,6 +123,14 @@ final class MatchingRules {
                     : suspect.trial().fault().equals(key.fault()))
         .map(Suspect::attempt)
         .toList();
+  }
+
+  private boolean hasSameFault(TrialSummary first, TrialSummary second) {
+    return first.fault().equals(second.fault())
+        || plans
+            .apply(first.settingsDigest())
+            .faultIdentity()
+            .equals(plans.apply(second.settingsDigest()).faultIdentity());
   }
 
   private boolean mayMatch(Fingerprint other) {

@@ -1,6 +1,5 @@
 package org.lossmeter.rules.campaign;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,11 +75,11 @@ public final class Pooling {
    */
   private static Stream<List<TrialSummary>> splitBySettings(
       List<TrialSummary> profile, Function<String, TrialPlan> plans) {
-    Function<TrialSummary, JsonNode> toSettings =
+    Function<TrialSummary, String> toSettings =
         trial -> plans.apply(trial.settingsDigest()).settingsWithoutFault();
-    Map<JsonNode, Set<JsonNode>> groups = new HashMap<>();
+    Map<String, Set<String>> groups = new HashMap<>();
     for (List<TrialSummary> campaign : Lists.groupBy(profile, TrialSummary::campaignId).values()) {
-      Set<JsonNode> group = new HashSet<>();
+      Set<String> group = new HashSet<>();
       campaign.stream()
           .map(toSettings)
           .forEach(settings -> group.addAll(groups.getOrDefault(settings, Set.of(settings))));

@@ -9,12 +9,11 @@ import org.lossmeter.result.Fingerprint;
 /**
  * What the campaign's rules read from a trial's recorded settings.
  *
- * @param faultIdentity equal for faults that do the same to the same type of database, whenever and
- *     however often they do it
+ * @param faultIdentity equal for faults that do the same to the same type of database, whenever, however often and under whichever name they do it
  * @param roundCount {@code fault.count}
  */
 record TrialPlan(
-    JsonNode settingsWithoutFault,
+    String settingsWithoutFault,
     List<String> faultIdentity,
     int roundCount,
     boolean statesAsync,
@@ -24,13 +23,12 @@ record TrialPlan(
     JsonNode fault = settings.path("fault");
     String faultType = fault.path("type").asText();
     return new TrialPlan(
-        settings instanceof ObjectNode object ? object.deepCopy().without("fault") : settings,
+        (settings instanceof ObjectNode object ? object.deepCopy().without("fault") : settings).toString(),
         List.of(
             settings.at("/database/type").asText(),
-            faultType,
+            presetFaults.contains(faultType) ? faultType : fault.path("steps").toString(),
             fault.path("direction").asText("outbound"),
-            fault.path("duration").asText(),
-            presetFaults.contains(faultType) ? "" : fault.path("steps").toString()),
+            fault.path("duration").asText()),
         fault.path("count").asInt(1),
         settings.at("/replication/mode").asText().equals("async"),
         Fingerprints.parseSettings(settings));

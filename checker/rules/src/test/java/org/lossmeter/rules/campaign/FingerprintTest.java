@@ -71,10 +71,13 @@ class FingerprintTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"kill-9,INCONCLUSIVE,NOT_YET", "pause,ZERO_LOSS,YES"})
+  @CsvSource({"own,2,INCONCLUSIVE,NOT_YET", "other,1,INCONCLUSIVE,NOT_YET", "other,2,ZERO_LOSS,YES"})
   void lossOfAControlOnTheSameSystemBlocksOnlyItsOwnFault(
-      String fault, Verdict expectedVerdict, Answer expectedAnswer) {
-    pool.addCleanTrial().fault = fault;
+      String fault, int step, Verdict expectedVerdict, Answer expectedAnswer) {
+    String template = "{'fault': {'type': '%s', 'steps': [%s]}}";
+    pool.fault = "own";
+    pool.useSettings(template.formatted(pool.fault, 1)).addCleanTrial().fault = fault;
+    pool.useSettings(template.formatted(fault, step));
     pool.addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
         .assertResult(expectedVerdict, expectedAnswer);
   }

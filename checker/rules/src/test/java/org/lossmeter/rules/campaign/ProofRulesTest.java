@@ -47,6 +47,7 @@ class ProofRulesTest {
       'type': 'pause'                | one | 'type': 'kill-9'                          | NO_CONTROL
       'type': 'pause'                | one | 'type': 'pause', 'duration': '9s'         | NO_CONTROL
       'type': 'custom', 'steps': [1] | one | 'type': 'custom', 'steps': [1]            | PROVEN
+      'type': 'custom', 'steps': [1] | one | 'type': 'renamed', 'steps': [1]           | PROVEN
       'type': 'custom', 'steps': [1] | one | 'type': 'custom', 'steps': [2]            | NO_CONTROL
       """)
   void lossProvesTheSameFaultOnTheSameTypeOfDatabase(
