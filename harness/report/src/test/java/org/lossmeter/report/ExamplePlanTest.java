@@ -43,7 +43,7 @@ class ExamplePlanTest {
         .singleElement()
         .asString()
         .contains(expectedNeed)
-        .endsWith("so it can reach that.");
+        .endsWith("which is enough.");
 
     CampaignResult result =
         planned.withTrials(

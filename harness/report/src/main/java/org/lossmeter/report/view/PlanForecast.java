@@ -41,7 +41,7 @@ public final class PlanForecast {
     Forecast.Row need = forecast.rows().get(worstIndex);
     long campaignCount = countCampaigns(rows, forecast, worstIndex);
     return Phrases.joinSentences(
-        "a yes at %s needs %s of %s for %s, at a correlation of %s. This campaign plans %s, so %s."
+        "a yes at %s needs %s of %s for %s, at a correlation of %s. This campaign plans %s, %s."
             .formatted(
                 Phrases.formatPercent(view.getTargetBound()),
                 formatCount(need.trialCount(), "clean trial"),
@@ -52,8 +52,8 @@ public final class PlanForecast {
                 Phrases.formatDecimal(view.getProfile().correlation()),
                 formatCount(rows.get(worstIndex).totals().plannedTrials()),
                 campaignCount == 1
-                    ? "it can reach that"
-                    : "it takes " + formatCount(campaignCount, "such campaign")),
+                    ? "which is enough"
+                    : "so it takes " + formatCount(campaignCount, "such campaign")),
         describeMissingControls(view));
   }
 
