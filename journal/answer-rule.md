@@ -59,12 +59,44 @@ lower that a little, and raise the cost of every clean campaign.
 The guides now plan 65 trials of 10 rounds. Shorter trials need fewer rounds (130 of 3), but below ten, a single inconclusive round
 reruns its trial, and set-up takes a larger share.
 
+## How correlated are real rounds?
+
+Clean rounds cannot show a correlation, so it was measured where writes are lost: on async replication and on seeded bugs.
+`benchmarks/detection/correlation.py` compares how often two rounds of one trial differ with how often two rounds of different trials
+do, for each fault. The errors are one bootstrap standard error.
+
+| System | Trials × rounds | Rounds with loss | Correlation | Highest of one fault |
+|---|--:|--:|--:|---|
+| Simulated, twelve faults: async | 159 × 26 | 2,883 | 0.038 ± 0.008 | 0.221 ± 0.049 (`pause`) |
+| `ack-confirms-sent-offset` | 144 × 26 | 1,615 | 0.018 ± 0.008 | 0.080 ± 0.038 (`pause`) |
+| `failed-primary-counts-as-fenced` | 144 × 26 | 340 | 0.008 ± 0.009 | 0.025 ± 0.026 (`double-failure`) |
+| `promotion-discards-backlog` | 144 × 26 | 177 | 0.004 ± 0.014 | The same; only `apply-lag` loses |
+| `fence-keeps-replica-link` | 98 × 26 | 72 | 0.033 ± 0.014 | 0.085 ± 0.031 (`split-brain`) |
+| `election-ignores-term` | 104 × 26 | 29 | −0.007 ± 0.004 | 0.017 ± 0.015 (`one-way-partition`) |
+| `recovery-drops-last-batch` | 101 × 26 | 0 | No estimate | |
+| Real processes, version 0.3.0: async, `kill-9` | 12 × 10 | 73 | 0.002 ± 0.023 | |
+| `promotion-discards-backlog`, `apply-lag` | 5 × 10 | 11 | −0.003 ± 0.075 | |
+
+```sh
+java -cp "$(benchmarks/detection/print-class-path)" org.lossmeter.simulation.trial.CorrelationSimulation \
+  control 13 26 replication.mode=async > async.jsonl    # for a bug, put "out/bugs/NAME/lib/*" first on the class path
+python3 benchmarks/detection/correlation.py async.jsonl out/detection/*.jsonl
+```
+
+The expectation was that every fault would be far below the default, because each round draws its own variation. Most are, but
+13 simulated trials of `pause` under async lost writes in 7 to 25 of their 26 rounds. That figure is the highest of twelve, so it is biased
+upwards, and its cause was not found. The default therefore stays at 0.2. All of these systems are the built-in database, and the real
+trials shared one machine. Real servers, and trials on machines that differ, are unmeasured.
+
 ## The proof of each fault
 
 A yes needs a loss under the same fault on the same type of database. Requiring the same failover tool or version too was
 rejected, because the control is allowed to differ in exactly such things. `accept_unproven` is read from a profile's latest
 campaign, so that adding or removing an entry takes effect without discarding nights. `correlation` is the highest of the pool, so
 that a later file cannot weaken what an earlier one assumed.
+
+One real trial of ten rounds per fault showed that the MySQL guide's async control can give its proofs: it lost writes in 7 rounds of `kill-9`, 8 of
+`pause`, 8 of `apply-lag` and 9 of `double-failure`. The guide's other faults, and Patroni's control, were not run this way.
 
 ## Exit codes
 

@@ -67,6 +67,8 @@ public final class CampaignPool {
   }
 
   /**
+   * Pools the campaigns that are not excluded.
+   *
    * @throws UsageException if every campaign is excluded
    */
   public CampaignReport buildReport(double targetBound) {

@@ -1,11 +1,11 @@
 package org.lossmeter.rules.campaign;
 
-import org.lossmeter.common.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.lossmeter.common.Lists;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Fingerprint;

@@ -9,7 +9,8 @@ import org.lossmeter.result.Fingerprint;
 /**
  * What the campaign's rules read from a trial's recorded settings.
  *
- * @param faultIdentity equal for faults that do the same to the same type of database, whenever, however often and under whichever name they do it
+ * @param faultIdentity equal for faults that do the same to the same type of database, whenever,
+ *     however often and under whichever name they do it
  * @param roundCount {@code fault.count}
  */
 record TrialPlan(
@@ -23,7 +24,8 @@ record TrialPlan(
     JsonNode fault = settings.path("fault");
     String faultType = fault.path("type").asText();
     return new TrialPlan(
-        (settings instanceof ObjectNode object ? object.deepCopy().without("fault") : settings).toString(),
+        (settings instanceof ObjectNode object ? object.deepCopy().without("fault") : settings)
+            .toString(),
         List.of(
             settings.at("/database/type").asText(),
             presetFaults.contains(faultType) ? faultType : fault.path("steps").toString(),

@@ -71,7 +71,11 @@ class FingerprintTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"own,2,INCONCLUSIVE,NOT_YET", "other,1,INCONCLUSIVE,NOT_YET", "other,2,ZERO_LOSS,YES"})
+  @CsvSource({
+    "own,2,INCONCLUSIVE,NOT_YET",
+    "other,1,INCONCLUSIVE,NOT_YET",
+    "other,2,ZERO_LOSS,YES"
+  })
   void lossOfAControlOnTheSameSystemBlocksOnlyItsOwnFault(
       String fault, int step, Verdict expectedVerdict, Answer expectedAnswer) {
     String template = "{'fault': {'type': '%s', 'steps': [%s]}}";

@@ -36,7 +36,11 @@ public record ObstacleText(ProfileView view) {
       case MATCHING_FINDING ->
           "A yes is ruled out, because "
               + describeBlockers()
-              + ". If you have repaired the servers since, in a way that their settings do not show, omit the earlier nights from the report.";
+              + "."
+              // A report cannot omit a loss that the campaigns' agents know.
+              + (view.getProfile().blockingLosses().isEmpty()
+                  ? " If you have since repaired the servers in a way that their settings do not show, omit the earlier nights from the report."
+                  : "");
       case LEGACY_FORMAT -> "Recordings of formats 1 to 7 never support a yes; run new trials.";
       case UNKNOWN_SETTINGS ->
           "The servers did not report "
@@ -45,7 +49,7 @@ public record ObstacleText(ProfileView view) {
       case MISSING_INPUTS -> describeMissingInputs();
       case SERVERS_NOT_OBSERVED -> "No attempt has observed its servers.";
       case UNSEALED_CAMPAIGNS ->
-          "An unfinished attempt of %s may have found a loss, so a yes needs the campaign's end; continue a killed one with --resume and the build that ran it."
+          "A yes needs the seal of %s, because an unfinished attempt may have found a loss; wait for a running campaign, or continue a stopped one with --resume and the build that ran it."
               .formatted(String.join(", ", view.getScope().unsealedIds()));
       case MISSING_CAMPAIGNS ->
           "The agents know of %s, which may have found a loss; add it to the report, or name it in --exclude."
