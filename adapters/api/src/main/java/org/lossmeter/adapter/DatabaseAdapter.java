@@ -98,9 +98,10 @@ public interface DatabaseAdapter extends DatabaseType {
   /**
    * Returns whether any attempt may be loading or polling {@code node} of an attached cluster. A
    * rebooted machine leaves open sessions, so those that were idle for a minute do not count.
+   * Without this check, a restarted owner agent cleans up at once.
    */
   default boolean isNodeInUse(AdapterContext context, String node) throws IOException {
-    return true;
+    return false;
   }
 
   /**

@@ -40,6 +40,7 @@ final class StatusCommand implements Callable<Integer> {
     Optional<CampaignProgress> progress = CampaignProgress.readFrom(directory);
     if (progress.isPresent()) {
       printProgress(progress.get(), snapshot.result(), stdout);
+      printSeals(snapshot.result(), stdout);
       printFindings(progress.get(), stdout);
       stdout.println();
     }
@@ -53,6 +54,19 @@ final class StatusCommand implements Callable<Integer> {
       stdout.println("Findings of unfinished attempts:");
       progress.findings().forEach((name, line) -> stdout.println("  " + name + ": " + line));
     }
+  }
+
+  private static void printSeals(CampaignResult result, PrintWriter stdout) {
+    result.campaigns().stream()
+        .flatMap(campaign -> campaign.seals().stream())
+        .forEach(
+            seal ->
+                stdout.println(
+                    "Campaign " + seal.campaignId() + " was sealed at " + seal.sealedAt() + "."));
+    result
+        .scope()
+        .unsealedIds()
+        .forEach(campaignId -> stdout.println("Campaign " + campaignId + " is not sealed."));
   }
 
   private void printProgress(CampaignProgress progress, CampaignResult result, PrintWriter stdout)

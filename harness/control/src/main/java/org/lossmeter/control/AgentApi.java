@@ -93,7 +93,10 @@ public interface AgentApi {
 
   CompletableFuture<Void> deleteAttempt(long generation, String attemptId);
 
+  /** Omits the stopped attempts whose recordings a sealed campaign has, which may be thousands. */
   CompletableFuture<List<AttemptListing>> listAttempts();
+
+  CompletableFuture<List<AttemptListing>> listCampaignAttempts(String campaignId);
 
   /** Also counts as contact. An attempt without any for 60 s is stopped. */
   CompletableFuture<AttemptStatus> getAttempt(String attemptId);

@@ -56,6 +56,9 @@ public record CampaignManifest(
     List<Endpoint> inventory)
     implements CampaignManifestBuilder.With {
 
+  /** The label that holds an attempt's {@code campaignId}. */
+  public static final String ID_LABEL = "campaign_id";
+
   /** What an attempt has shown against zero loss, in ascending order. */
   public enum Severity {
     NONE,
@@ -146,6 +149,13 @@ public record CampaignManifest(
         sequenceNumber,
         open,
         findings.values().stream().anyMatch(finding -> finding.fingerprintDigest() != null));
+  }
+
+  /** Returns the attempts whose recordings a seal covers. */
+  public List<String> listSealedRecordings() {
+    return collectedAttemptIds.stream()
+        .filter(attemptId -> !uncountedAttemptIds.contains(attemptId))
+        .toList();
   }
 
   public boolean isNewerThan(CampaignManifest other) {

@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.agent.AgentOptions;
@@ -258,7 +260,26 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<List<AttemptListing>> listAttempts() {
-    return callAsync(() -> attempts.listAttempts().stream().map(Attempt::getListing).toList());
+    return callAsync(
+        () -> {
+          Set<String> sealedIds = new HashSet<>();
+          campaignManifests
+              .listManifests()
+              .forEach(manifest -> sealedIds.addAll(manifest.listSealedRecordings()));
+          return selectListings(
+              listing -> listing.active() || !sealedIds.contains(listing.attemptId()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<AttemptListing>> listCampaignAttempts(String campaignId) {
+    return callAsync(
+        () ->
+            selectListings(
+                listing ->
+                    listing.plan() != null
+                        && campaignId.equals(
+                            listing.plan().labels().get(CampaignManifest.ID_LABEL))));
   }
 
   @Override
@@ -429,6 +450,10 @@ public final class AgentService implements AgentApi {
         .orElseThrow(
             () ->
                 new IOException("the local configuration has no cluster \"" + clusterName + "\""));
+  }
+
+  private List<AttemptListing> selectListings(Predicate<AttemptListing> condition) {
+    return attempts.listAttempts().stream().map(Attempt::getListing).filter(condition).toList();
   }
 
   /** Their manifests stay, and with them their IDs, seals and findings. */

@@ -27,8 +27,8 @@ import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
- * Polls every agent, which also renews the attempt's leases, and turns the replies into timed
- * {@link UnplannedFault}s. Each agent has its own loop, so a silent one delays no other.
+ * Polls every agent, which also keeps it from stopping the attempt, and turns the replies into
+ * timed {@link UnplannedFault}s. Each agent has its own loop, so a silent one delays no other.
  */
 public final class ProcessWatch {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);

@@ -28,7 +28,7 @@ final class SegmentCopier {
   /** The checker's result on the segments so far, for other programs. lossmeter never reads it. */
   static final String FINDINGS_DIRECTORY = "round-findings";
 
-  /** A poll must return in time to renew the attempt's leases. */
+  /** A poll must return before the agents stop the attempt for lack of contact. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path directory;

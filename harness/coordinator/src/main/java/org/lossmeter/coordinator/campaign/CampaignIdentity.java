@@ -20,7 +20,7 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
  */
 public record CampaignIdentity(String campaignId, String startedAt, String planDigest, long seed) {
   static final String FILE_NAME = "identity.json";
-  private static final String ID_LABEL = StoredAttempt.CAMPAIGN_ID_LABEL;
+  private static final String ID_LABEL = CampaignManifest.ID_LABEL;
   private static final String STARTED_AT_LABEL = "campaign_started_at";
   private static final String PLAN_LABEL = "campaign_plan";
   private static final String SEED_LABEL = "campaign_seed";

@@ -70,7 +70,7 @@ final class CampaignRecovery {
 
   /** Replays the attempts on disk, and adopts those that only the agents can finish. */
   void restoreAttempts() throws IOException {
-    Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
+    Map<Endpoint, List<AttemptListing>> listings = fetchListings();
     Map<AttemptKey, StoredAttempt> stored =
         selectOwnAttempts(StoredAttempt.mergeListings(listings));
     List<TrialSummary> published =
@@ -138,7 +138,7 @@ final class CampaignRecovery {
    */
   boolean adoptLateAttempts() throws IOException {
     manifests.reloadFindings();
-    Map<Endpoint, List<AttemptListing>> listings = StoredAttempt.fetchListings(context.getFleet());
+    Map<Endpoint, List<AttemptListing>> listings = fetchListings();
     Set<AttemptKey> unfinished =
         adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
     if (running.countAttempts() > 0) {
@@ -332,7 +332,11 @@ final class CampaignRecovery {
   }
 
   private Map<AttemptKey, StoredAttempt> listStoredAttempts() {
-    return selectOwnAttempts(StoredAttempt.listAttempts(context.getFleet()));
+    return selectOwnAttempts(StoredAttempt.mergeListings(fetchListings()));
+  }
+
+  private Map<Endpoint, List<AttemptListing>> fetchListings() {
+    return StoredAttempt.fetchListings(context.getFleet(), context.identity().campaignId());
   }
 
   private Map<AttemptKey, StoredAttempt> selectOwnAttempts(Map<String, StoredAttempt> attempts) {

@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptListing;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.settings.AttemptPlan;
@@ -30,20 +32,27 @@ public record StoredAttempt(
     @Nullable String committedDigest,
     boolean hasSegments,
     @Nullable Invalidity abort) {
-  public static final String CAMPAIGN_ID_LABEL = "campaign_id";
 
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Asks every agent, and returns the attempts that were started, by attempt ID. */
+  /** Asks every agent, and returns the started attempts of {@link AgentApi#listAttempts} by ID. */
   public static Map<String, StoredAttempt> listAttempts(Fleet fleet) {
-    return mergeListings(fetchListings(fleet));
+    return mergeListings(
+        fleet
+            .callAgents(
+                fleet.listAgents(),
+                LISTING_TIMEOUT,
+                (agent, client) -> client.getApi().listAttempts())
+            .values());
   }
 
-  /** Returns the listing of each agent that replies. */
-  public static Map<Endpoint, List<AttemptListing>> fetchListings(Fleet fleet) {
+  /** Returns the campaign's attempts on each agent that replies. */
+  public static Map<Endpoint, List<AttemptListing>> fetchListings(Fleet fleet, String campaignId) {
     return fleet
         .callAgents(
-            fleet.listAgents(), LISTING_TIMEOUT, (agent, client) -> client.getApi().listAttempts())
+            fleet.listAgents(),
+            LISTING_TIMEOUT,
+            (agent, client) -> client.getApi().listCampaignAttempts(campaignId))
         .values();
   }
 
@@ -83,7 +92,7 @@ public record StoredAttempt(
               .formatted(
                   active.get().agents.get(0),
                   active.get().plan.attemptId(),
-                  Optional.ofNullable(active.get().plan.labels().get(CAMPAIGN_ID_LABEL))
+                  Optional.ofNullable(active.get().plan.labels().get(CampaignManifest.ID_LABEL))
                       .map("or continue its campaign with --id %s"::formatted)
                       .orElse("or stop its coordinator")));
     }

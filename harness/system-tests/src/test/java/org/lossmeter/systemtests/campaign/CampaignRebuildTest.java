@@ -79,7 +79,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     if (agentDisksLost) {
       fleet.restartAgents(/* keepFiles= */ false);
     } else {
-      fleet.failCallsEverywhere("listAttempts");
+      fleet.failCallsEverywhere("listAttempts", "listCampaignAttempts");
     }
 
     LossmeterProcess second = startCollection("out", ID);

@@ -60,7 +60,8 @@ class CampaignSealTest extends SimulatedCampaignFixture {
     followUp.awaitExit(3);
 
     assertThat(listSeals("night")).hasSize(2).startsWith(firstSeal);
-    assertThat(fixture.readStatus("night")).contains("7 lost in 1 of 2 failovers");
+    assertThat(fixture.readStatus("night"))
+        .contains("7 lost in 1 of 2 failovers", "Campaign night/2 was sealed at");
     JsonNode report = readReport(3, "backup", "night", "--require=yes");
     assertThat(listScope(report, "included_ids")).containsExactly("night", "night/2");
     assertThat(listScope(report, "unsealed_ids")).isEmpty();

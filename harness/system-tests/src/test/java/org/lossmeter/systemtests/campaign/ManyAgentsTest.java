@@ -55,7 +55,12 @@ class ManyAgentsTest {
       CampaignTotals totals = fixture.readVerifiedResult("out").totals();
       assertThat(totals.attempts()).isEqualTo(TRIAL_COUNT);
       assertThat(totals.counts().issued()).isEqualTo(TRIAL_COUNT * SimulatedController.WRITE_COUNT);
-      assertThat(fleet.countStoredAttempts()).isZero();
+      assertThat(fleet.countStoredAttempts())
+          .as("the copies for a rebuild")
+          .isEqualTo(
+              controllers.stream()
+                  .mapToInt(controller -> controller.getPlan().getAgents().size())
+                  .sum());
     }
   }
 
