@@ -24,13 +24,15 @@ are separate anyway, so that a change to one component leaves the others' draws,
 
 | Seeds | Scenario | Seen to fail |
 |---|---|---|
-| 4,716 | `restartJustAfterItsSuccessorsElectionIsANewPrimary` | Mutant of the check of replaced primaries. The narrower rule for an unordered start is detected only after about 125 timings |
+| 4,711 | `deposedRestartBesideASilentSuccessorLosesNoneOfItsAcks` | Mutant that recognizes no successor. The controller and the rules each discard such a read, so disabling one of them shows nothing |
+| 4,716 | `restartAfterTheElectionOfAnUnseenSuccessor…`, `restartJustAfterItsSuccessorsElection…` | Mutant |
 | 5,400,126 | `laterLossKeepsTheBoundOfAnUnreadPrimary` | Mutant |
 | 86,482 | `wipeThatNeverArrivedExplainsNoDamage` | Mutant |
 | 91,118 | `attemptIsDatedFromItsEarliestMachineFailure` | Mutant |
 | 7,308,720 | `promotionJustBeforeAStepDoesNotEndItsEffect` | Mutant |
 | 3,194,743; 8,356,388 | `windowAfterAWorkerStopsAtTheRestoresEnd…`, `windowAfterARestoreWithoutAcks…` | Mutant |
-| 3,355,248; 3,480,638 | `pauseOfThePrimaryBeforeAHarmlessFirstStep…`, `pauseOfThePrimaryAcrossTheMarker…` | Mutant |
+| 3,480,638 | `pauseOfThePrimaryAcrossTheMarkerCountsInFull` | Mutant |
+| 3,355,248 | `pauseOfThePrimaryBeforeAHarmlessFirstStep…` | Failed with the delivery rule disabled, until the simulated agents recorded their pauses. That event now excludes the round too |
 | 3,386,723; 3,416,958 | `waitingCommitOfALostWorkerIsNoAnomaly` | Mutant |
 | 8,429,778; campaign 164,069 | `failedRestoreBeforeATakeoverHasTheSameRoundInFindingsAndResult` | Fails on version 0.3.0. The code was removed |
 | 8,560,048 | `switchoverThatTimedOutChangesNoFinishedRound` | Fails on version 0.3.0 |
@@ -50,7 +52,7 @@ Stating a situation and varying its timing reached three failures that the rando
 
 - A machine that pauses during a restore left a clean round unresolved. [Fixed](command-expiry.md).
 - A pause that outlasts the final read leaves the attempt unresolved. Open: `pause-outlasts-final-read`.
-- A restart that served clients beside a successor which no poll reached for 2 s gave bounds of 17 to 17 for 92 lacked acks.
+- A restart that served clients beside a successor which no poll reached for 2 s gave bounds of 17 to 17 for 92 lacked acks. Fixed: a silent node's promotion is dated from its last contact.
 
 **A wrong guess.** Two mutants seemed to be detected by the third scenario. It failed without them too. A mutation test therefore only counts beside a passing scenario.
 
