@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Markers;
@@ -83,7 +84,9 @@ final class NightHistory {
                         faultMillis,
                         StepObservation.Status.APPLIED,
                         "",
-                        List.of(StepEffect.ofProcess(targets.get(0), 1)))))
+                        List.of(StepEffect.ofProcess(targets.get(0), 1)),
+                        new ActionProperties(
+                            ActionProperties.Impact.EXIT, ActionProperties.Evidence.PROCESSES))))
             .withEffectsEndMillis(faultMillis)
             .withRead(
                 new ReadObservation(

@@ -21,7 +21,7 @@ public record StepEvidence(
   /** Describes a step that had {@code count} effects, and none on {@code missed}. */
   public static StepEvidence of(
       StepObservation step, boolean effective, long count, List<String> missed) {
-    String unit = step.resolveProperties().evidence().getUnit();
+    String unit = step.properties().evidence().getUnit();
     return of(
         step,
         effective,

@@ -34,6 +34,7 @@ import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.settings.SettingsLoader;
 
 /** One round, in which a fault at 10 s is followed by a promotion at 15 s and a read at 30 s. */
@@ -561,7 +562,7 @@ class DiagnosisTest {
 
   private void addStep(String action, String target, String... peers) {
     steps.add(
-        new StepObservation(
+        ObservationFactory.createStep(
             action,
             action,
             List.of(target),
@@ -612,7 +613,7 @@ class DiagnosisTest {
         new RoundObservation(
             steps, true, 10_200L, null, null, null, null, new ReadObservation(NEW, 30_000, 31_000));
     Observations observations =
-        new Observations(
+        ObservationFactory.createObservations(
             roles,
             List.of(round),
             harnessSteps,

@@ -14,6 +14,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.rules.trial.SamplesBuilder;
 
 /** The observations of a trial that kills its primary after 30 s and reads at 60 s. */
@@ -36,7 +37,7 @@ final class SyntheticObservations {
     List<ServerObservation> servers =
         Stream.of("database-1", "database-3").map(node -> server.withNode(node)).toList();
     long sentCount = kind == SyntheticAttempt.SHORTFALL ? 55_000 : 60_000;
-    return new Observations(
+    return ObservationFactory.createObservations(
         List.of(
             new RoleObservation(0, "database-1", NodeRole.PRIMARY, 1, "first", null, false),
             RoleObservation.ofRole(30_100, "database-1", NodeRole.UNREACHABLE),
@@ -65,7 +66,7 @@ final class SyntheticObservations {
   }
 
   static StepObservation createKill(String node, long millis) {
-    return new StepObservation(
+    return ObservationFactory.createStep(
         Marker.REFERENCE_STEP,
         "signal",
         List.of(node),

@@ -24,6 +24,7 @@ import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.rules.trial.SamplesBuilder;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.TrialSettings;
@@ -69,7 +70,7 @@ final class SyntheticRounds {
             .map(node -> new ServerObservation(node, server.version(), server.settings()))
             .toList();
     Observations observations =
-        new Observations(
+        ObservationFactory.createObservations(
             roles,
             rounds,
             List.of(),

@@ -23,6 +23,7 @@ import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.settings.SettingsLoader;
 
 class TrialReportTest {
@@ -84,7 +85,7 @@ class TrialReportTest {
     Recording clean = createRecording(SyntheticAttempt.CLEAN, "kill-9");
     Observations original = clean.trial().observations();
     Observations observations =
-        new Observations(
+        ObservationFactory.createObservations(
             original.roles(),
             original.rounds(),
             List.of(),
@@ -112,7 +113,7 @@ class TrialReportTest {
     Recording clean = createRecording(SyntheticAttempt.CLEAN, "kill-9");
     Observations original = clean.trial().observations();
     Observations observations =
-        new Observations(
+        ObservationFactory.createObservations(
             original.roles(),
             original.rounds(),
             List.of(),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,7 @@ import org.lossmeter.recording.history.RoundSamples;
  *     before a fault that differed from the one at set-up
  * @param rateMeasured whether the recorded {@code load.rate} was chosen by {@code auto}
  * @param totalLoad the workers' counters at the end of the load
- * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null; only its migration from
- *     format 2 reads it
- * @param topology null in format 2, for which {@link Format2Facts} derives it
+ * @param earlyEnd why fewer than {@code fault.count} rounds ran, or null
  * @param interrupted whether the coordinator's request to stop ended the load early
  * @param roundsFailure null unless a failed operation ended the rounds
  */
@@ -39,7 +38,7 @@ public record Observations(
     boolean rateMeasured,
     LoadObservation totalLoad,
     @Nullable String earlyEnd,
-    @Nullable ProcessGraph topology,
+    ProcessGraph topology,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean interrupted,
     @Nullable RoundsFailure roundsFailure)
     implements ObservationsBuilder.With {
@@ -53,6 +52,9 @@ public record Observations(
           List.of(),
           false,
           LoadObservation.ZERO,
+          null,
+          new ProcessGraph(Map.of(), Map.of()),
+          false,
           null);
 
   public Observations {
@@ -63,32 +65,7 @@ public record Observations(
     servers = List.copyOf(servers);
     finalServers = List.copyOf(finalServers);
     Objects.requireNonNull(totalLoad, "totalLoad");
-  }
-
-  /** Creates observations as format 2 recorded them. */
-  public Observations(
-      List<RoleObservation> roles,
-      List<RoundObservation> rounds,
-      List<StepObservation> harnessSteps,
-      List<UnplannedFault> unplannedFaults,
-      List<ServerObservation> servers,
-      List<ServerObservation> finalServers,
-      boolean rateMeasured,
-      LoadObservation totalLoad,
-      @Nullable String earlyEnd) {
-    this(
-        roles,
-        rounds,
-        harnessSteps,
-        unplannedFaults,
-        servers,
-        finalServers,
-        rateMeasured,
-        totalLoad,
-        earlyEnd,
-        null,
-        false,
-        null);
+    Objects.requireNonNull(topology, "topology");
   }
 
   /** {@code number} counts from 1. An attempt without rounds has {@link RoundObservation#NONE}. */

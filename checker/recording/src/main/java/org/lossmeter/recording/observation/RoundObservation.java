@@ -36,7 +36,7 @@ import org.lossmeter.recording.history.RoundSamples;
  * @param deliveryMillis the time from the marker of each delayed injection until the machines of
  *     the primary and the targets responded, by the step's name. After the first injection, it
  *     includes the part of the pause before the marker
- * @param harness null in format 3, and if the fault or its load window is incomplete
+ * @param harness null if the fault or its load window is incomplete
  * @param samples a stored recording holds them in a table of their own
  */
 @RecordBuilder

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The version and the durability and replication settings that a database node reported.
  *
- * @param replication added by the controller; null in formats 1 and 2
+ * @param replication added by the controller
  * @param configuration added by the controller; null unless the adapter configured the server
  * @param commitContract added by the controller
  * @param missingInputs what the user's files leave open about this node; added by the controller

@@ -15,7 +15,6 @@ import org.lossmeter.common.fact.ActionProperties;
  * @param endMillis when the step's effect had ended; null if that was not observed
  * @param detail the error of a failed step, or else a remark that may be empty
  * @param failure why the step was not confirmed; null if it was, or is still running
- * @param properties null in format 2; see {@link #resolveProperties}
  */
 public record StepObservation(
     String name,
@@ -27,7 +26,7 @@ public record StepObservation(
     Status status,
     String detail,
     List<StepEffect> effects,
-    @Nullable ActionProperties properties,
+    ActionProperties properties,
     @Nullable Failure failure) {
   /** What the controller observed instead of a step's confirmation. */
   public enum Failure {
@@ -73,9 +72,7 @@ public record StepObservation(
     targets = List.copyOf(targets);
     peers = List.copyOf(peers);
     effects = List.copyOf(effects);
-    if (properties == null) {
-      Format2Facts.describeAction(action);
-    }
+    Objects.requireNonNull(properties, "properties");
   }
 
   /** Creates a step without a {@link Failure}. */
@@ -89,7 +86,7 @@ public record StepObservation(
       Status status,
       String detail,
       List<StepEffect> effects,
-      @Nullable ActionProperties properties) {
+      ActionProperties properties) {
     this(
         name,
         action,
@@ -104,26 +101,8 @@ public record StepObservation(
         null);
   }
 
-  /** Creates a step as format 2 recorded it. */
-  public StepObservation(
-      String name,
-      String action,
-      List<String> targets,
-      List<String> peers,
-      long startMillis,
-      @Nullable Long endMillis,
-      Status status,
-      String detail,
-      List<StepEffect> effects) {
-    this(name, action, targets, peers, startMillis, endMillis, status, detail, effects, null);
-  }
-
-  public ActionProperties resolveProperties() {
-    return properties == null ? Format2Facts.describeAction(action) : properties;
-  }
-
   public boolean hasImpact(ActionProperties.Impact... impacts) {
-    return !wasSkipped() && List.of(impacts).contains(resolveProperties().impact());
+    return !wasSkipped() && List.of(impacts).contains(properties.impact());
   }
 
   /** Returns whether the step's effect was not seen to end by {@code millis}. */
@@ -134,7 +113,7 @@ public record StepObservation(
   /** Returns whether the step acts on the link between the two processes. */
   public boolean affectsLink(String first, String second) {
     return !wasSkipped()
-        && resolveProperties().affectsLinks()
+        && properties.affectsLinks()
         && ((targets.contains(first) && peers.contains(second))
             || (targets.contains(second) && peers.contains(first)));
   }
@@ -194,6 +173,6 @@ public record StepObservation(
 
   /** Returns false for a step that cannot disturb a running process. */
   public boolean injectsFault() {
-    return !wasSkipped() && resolveProperties().injectsFault();
+    return !wasSkipped() && properties.injectsFault();
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A failure of {@code process} that no agent caused. {@code detail} may be empty. The times are
- * those of the controller's polls, and null in format 2, which recorded none.
+ * those of the controller's polls, or null if they are unknown.
  *
  * @param startMillis the last poll before the failure
  * @param endMillis the last poll that reported it

@@ -60,7 +60,7 @@ public record AdmissionRule(RoundLoad round) {
       RangeSet.Range gap, StepObservation step, PrimaryLoad primary, long endMillis) {
     boolean resumed = !primary.acks.intersect(createInterval(gap.last(), endMillis)).isEmpty();
     // A hook's effect follows its start.
-    if (resumed && step.resolveProperties().external()) {
+    if (resumed && step.properties().external()) {
       return new RangeSet();
     }
     return createInterval(gap.first(), resumed ? step.startMillis() : gap.last() + 1);
@@ -80,7 +80,7 @@ public record AdmissionRule(RoundLoad round) {
   private Optional<Silence> findShortfall(StepObservation step, PrimaryLoad primary) {
     long effectMillis = findEffectMillis(step);
     if (!step.equals(round.getFirstInjection())
-        || step.resolveProperties().evidence() == Evidence.LAG
+        || step.properties().evidence() == Evidence.LAG
         || !round.facts().history().listPromotions(step.startMillis(), effectMillis).isEmpty()) {
       return Optional.empty();
     }
@@ -95,7 +95,7 @@ public record AdmissionRule(RoundLoad round) {
 
   /** Returns the start of {@code step} or, for an external one, the end of the primary's acks. */
   long findEffectMillis(StepObservation step) {
-    if (!step.resolveProperties().external()) {
+    if (!step.properties().external()) {
       return step.startMillis();
     }
     long endMillis = findEndMillis(step);
@@ -110,7 +110,7 @@ public record AdmissionRule(RoundLoad round) {
 
   /** An external step takes effect at any time until the next injection. */
   private long findEndMillis(StepObservation step) {
-    return step.resolveProperties().external()
+    return step.properties().external()
         ? step.findNextInjectionMillis(round.observed().steps()).orElse(round.getEndMillis())
         : Math.min(
             round.getEndMillis(), Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE));

@@ -57,7 +57,7 @@ public record HarnessFailureRules(
   public static HarnessFailureRules of(TrialRecord trial) {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
     return new HarnessFailureRules(
-        Objects.requireNonNullElse(observed.topology(), new ProcessGraph(Map.of(), Map.of())),
+        observed.topology(),
         observed.unplannedFaults().stream()
             .filter(fault -> !mayFollowExternalStep(trial, observed, fault))
             .toList(),
@@ -205,7 +205,7 @@ public record HarnessFailureRules(
     return !trial.settings().at("/database/cluster").isTextual()
         && observed.rounds().stream()
             .flatMap(round -> round.steps().stream())
-            .filter(step -> step.injectsFault() && step.resolveProperties().external())
+            .filter(step -> step.injectsFault() && step.properties().external())
             .filter(step -> fault.overlaps(step.startMillis(), Long.MAX_VALUE))
             .flatMap(step -> step.targets().stream())
             .anyMatch(target -> Objects.equals(trial.placement().get(target), machine));

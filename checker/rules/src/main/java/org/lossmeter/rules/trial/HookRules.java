@@ -76,7 +76,7 @@ record HookRules(StepRules rules, StepObservation hook) {
 
   private static boolean controlsProcess(StepObservation step, String process) {
     return step.hasImpact(Impact.EXIT, Impact.PAUSE, Impact.RESUMPTION, Impact.UNKNOWN)
-        && !step.resolveProperties().external()
+        && !step.properties().external()
         && step.targets().contains(process);
   }
 

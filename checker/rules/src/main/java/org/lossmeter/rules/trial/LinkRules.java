@@ -87,8 +87,7 @@ record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> e
         && earlierSteps.stream()
             .filter(
                 earlier ->
-                    earlier.resolveProperties().evidence()
-                        == ActionProperties.Evidence.RESET_CONNECTIONS)
+                    earlier.properties().evidence() == ActionProperties.Evidence.RESET_CONNECTIONS)
             .anyMatch(
                 reset -> reset.hasConnection(target, peer) || reset.hasConnection(peer, target));
   }

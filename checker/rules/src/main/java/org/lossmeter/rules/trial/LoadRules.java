@@ -204,7 +204,7 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         .ifPresent(
             silence ->
                 reasons.add(
-                    step.resolveProperties().external()
+                    step.properties().external()
                         ? ReasonDetail.IDLE_BEFORE_EXTERNAL_STEP
                         : ReasonDetail.IDLE_AT_STEP,
                     silence.node(),

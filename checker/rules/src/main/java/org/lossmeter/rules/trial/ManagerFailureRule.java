@@ -78,7 +78,6 @@ final class ManagerFailureRule {
   /** Returns whether {@code event} says that the manager's later events could not be fetched. */
   static boolean isManagerGap(Observations observed, Event event) {
     return event.kind().equals(EventKinds.EVENTS_MISSING)
-        && observed.topology() != null
         && observed.topology().hasKind(event.node(), ProcessKind.MONITOR);
   }
 

@@ -73,13 +73,13 @@ final class PrimaryLoad {
         ? createInterval(0, endMillis)
         : unite(
             injections.stream()
-                .filter(step -> !step.resolveProperties().external())
+                .filter(step -> !step.properties().external())
                 .filter(
                     step ->
                         access.affectsAnyWorker(step)
                             ? getHoldMillis(step) > 0
                             : step.targets().contains(getNode())
-                                && !step.resolveProperties().affectsLinks())
+                                && !step.properties().affectsLinks())
                 .map(this::findEffectTimes));
   }
 
@@ -121,7 +121,7 @@ final class PrimaryLoad {
 
   /** Returns when {@code step}, if lossmeter applied it, kept {@code worker} from the primary. */
   private RangeSet findBlock(StepObservation step, String worker) {
-    if (step.resolveProperties().external()) {
+    if (step.properties().external()) {
       return new RangeSet();
     }
     boolean onPath = access.affectsPath(step, worker);
@@ -129,7 +129,7 @@ final class PrimaryLoad {
     if (onPath && step.hasImpact(Impact.EXIT)) {
       return createInterval(afterPromotion ? step.startMillis() : endMillis, endMillis);
     }
-    if (step.resolveProperties().evidence() == Evidence.PROMOTIONS) {
+    if (step.properties().evidence() == Evidence.PROMOTIONS) {
       long handoverMillis =
           streamPromotions(step.startMillis())
               .findFirst()
@@ -258,7 +258,7 @@ final class PrimaryLoad {
             .filter(role -> role.node().equals(getNode()) && role.electing())
             .map(RoleObservation::millis)
             .findFirst()
-            .filter(unused -> !judged.resolveProperties().external())
+            .filter(unused -> !judged.properties().external())
             .orElse(endMillis);
     long faultMillis = round.isReferenceStep(judged) ? judged.startMillis() : 0;
     return createInterval(Math.max(faultMillis, electionMillis), endMillis)
@@ -293,18 +293,18 @@ final class PrimaryLoad {
   private boolean mayStopServer(StepObservation step) {
     return step.mayCauseElection()
         && (!round.builtinManager()
-            || (step.targets().contains(getNode()) && !step.resolveProperties().affectsLinks()));
+            || (step.targets().contains(getNode()) && !step.properties().affectsLinks()));
   }
 
   private boolean isHookOnPrimary(StepObservation step) {
-    Evidence evidence = step.resolveProperties().evidence();
-    return step.resolveProperties().external()
+    Evidence evidence = step.properties().evidence();
+    return step.properties().external()
         && evidence != Evidence.LAG
         && (evidence == Evidence.PROMOTIONS || step.targets().contains(getNode()));
   }
 
   private boolean isDiskStepOnPrimary(StepObservation step) {
-    return step.resolveProperties().evidence() == Evidence.DISK_OPERATIONS
+    return step.properties().evidence() == Evidence.DISK_OPERATIONS
         && step.targets().contains(getNode());
   }
 

@@ -96,7 +96,7 @@ record StallRules(RoundObservation round, List<RoleObservation> roles, List<Even
   private Stream<Stall> streamAgentPauses() {
     boolean hasExternalStep =
         round.steps().stream()
-            .anyMatch(step -> step.injectsFault() && step.resolveProperties().external());
+            .anyMatch(step -> step.injectsFault() && step.properties().external());
     return agentPauses.stream()
         .filter(event -> !hasExternalStep)
         .map(

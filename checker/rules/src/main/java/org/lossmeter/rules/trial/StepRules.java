@@ -22,7 +22,7 @@ public record StepRules(TrialFacts facts, List<StepObservation> steps, long endM
       return StepEvidence.of(step, false, step.detail());
     }
     HookRules hook = new HookRules(this, step);
-    return switch (step.resolveProperties().evidence()) {
+    return switch (step.properties().evidence()) {
       case NONE -> StepEvidence.of(step, true, step.detail());
       case PROCESSES, DISK_OPERATIONS, BACKLOG, LAG -> assessTargets(step, step::countEffects);
       case EXTRA_WRITES -> assessCount(step, step.countEffects(StepEffect.CLIENTS), List.of());
@@ -32,7 +32,7 @@ public record StepRules(TrialFacts facts, List<StepObservation> steps, long endM
               step.targets().stream().mapToLong(step::countTraffic).sum(),
               new LinkRules(facts, step, listEarlierSteps(step)).listMisses());
       case PROMOTIONS ->
-          step.resolveProperties().external()
+          step.properties().external()
               ? hook.explainMiss(assessCount(step, hook.countOwnPromotions(), List.of()))
               : assessCount(step, listPromotions(step).size(), List.of());
       case STATE_CHANGES ->

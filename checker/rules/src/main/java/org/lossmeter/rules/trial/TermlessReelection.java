@@ -99,7 +99,7 @@ record TermlessReelection(RoundRules round, PrimaryAcks acks) {
             .filter(step -> step.injectsFault() && !step.hasImpact(Impact.RESUMPTION))
             .filter(
                 step ->
-                    step.resolveProperties().affectsLinks()
+                    step.properties().affectsLinks()
                         ? step.hasProcess(successor.node())
                         : step.targets().contains(successor.node()))
             .map(StepObservation::startMillis)

@@ -1,7 +1,6 @@
 package org.lossmeter.rules.trial;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.observation.NodeRole;
@@ -32,10 +31,7 @@ final class TrailingRound {
 
   private static boolean hasUnplannedEvent(
       Observations observed, RoleHistory history, long afterMillis) {
-    // Format 2 has no topology, and no times of faults.
-    if (observed.topology() == null) {
-      return false;
-    }
+
     return !history.listPromotions(afterMillis, Long.MAX_VALUE).isEmpty()
         || observed.roles().stream()
             .anyMatch(role -> role.role() == NodeRole.UNOBSERVED && role.millis() >= afterMillis)
@@ -49,7 +45,6 @@ final class TrailingRound {
   /** {@link EarlyEndRules} charges replication that stays down to the last finished round. */
   private static boolean mayAffectWrites(Observations observed, UnplannedFault fault) {
     return fault.kind() != UnplannedFault.Kind.REPLICATION_DOWN
-        && !Objects.requireNonNull(observed.topology())
-            .hasKind(fault.process(), ProcessKind.LEDGER);
+        && !observed.topology().hasKind(fault.process(), ProcessKind.LEDGER);
   }
 }

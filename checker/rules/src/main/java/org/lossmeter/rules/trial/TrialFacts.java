@@ -1,9 +1,7 @@
 package org.lossmeter.rules.trial;
 
-import java.util.stream.Stream;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.recording.TrialRecord;
-import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.StepObservation;
 
@@ -16,15 +14,8 @@ import org.lossmeter.recording.observation.StepObservation;
 public record TrialFacts(
     ProcessGraph topology, RoleHistory history, boolean externalManager, long detectionMillis) {
   public static TrialFacts of(TrialRecord trial, Observations observed, RoleHistory history) {
-    ProcessGraph topology = observed.topology();
-    if (topology == null) {
-      topology =
-          Format2Facts.describeTopology(
-              Stream.concat(trial.placement().keySet().stream(), history.listNodes().stream())
-                  .toList());
-    }
     return new TrialFacts(
-        topology,
+        observed.topology(),
         history,
         trial.hasExternalManager(),
         trial.findMillis("/failover/detection_timeout").orElse(0L));

@@ -175,7 +175,7 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
   }
 
   private static boolean mayRestart(StepObservation step, String node) {
-    return step.resolveProperties().external()
+    return step.properties().external()
         || (step.hasImpact(Impact.RESUMPTION) && step.targets().contains(node));
   }
 

@@ -17,7 +17,7 @@ public record UnplannedRules(TrialFacts facts, Observations observed, int number
   /** An agent cannot tell an external step from an accident, so it reports both. */
   public static boolean isExplained(UnplannedFault fault, List<StepObservation> steps) {
     return steps.stream()
-        .filter(step -> step.injectsFault() && step.resolveProperties().external())
+        .filter(step -> step.injectsFault() && step.properties().external())
         .filter(step -> step.targets().contains(fault.process()))
         .anyMatch(step -> !fault.overlaps(Long.MIN_VALUE, step.startMillis()));
   }

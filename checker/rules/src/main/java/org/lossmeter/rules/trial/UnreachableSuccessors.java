@@ -35,7 +35,7 @@ public record UnreachableSuccessors(
             : step.endMillis() == null;
     return unfinished
         && step.injectsFault()
-        && !step.resolveProperties().external()
+        && !step.properties().external()
         && step.hasProcess(node)
         && faults.stream()
             .filter(

@@ -21,8 +21,7 @@ record WriteOrder(RoundRules round) {
     for (StepObservation step : round.observed().steps()) {
       if (step.startMillis() <= earliestMillis) {
         // A link step is confirmed at once, and another step by its end at the latest.
-        boolean confirmed =
-            step.resolveProperties().affectsLinks() || !step.lastsBeyond(latestMillis);
+        boolean confirmed = step.properties().affectsLinks() || !step.lastsBeyond(latestMillis);
         earlier.addRanges(collectMarkedWrites(step, confirmed));
       }
     }

@@ -28,6 +28,7 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.rules.trial.VerifiedRows;
 
 /**
@@ -139,7 +140,7 @@ public final class SyntheticHistory {
     long faultMillis = startMillis + 10_000;
     String oldPrimary = getNode(number - 1);
     StepObservation kill =
-        new StepObservation(
+        ObservationFactory.createStep(
             Marker.REFERENCE_STEP,
             "signal",
             List.of(oldPrimary),

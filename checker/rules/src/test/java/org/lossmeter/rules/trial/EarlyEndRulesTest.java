@@ -8,7 +8,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
-import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.RoundsFailure.Kind;
 import org.lossmeter.recording.observation.StepObservation;
@@ -26,7 +25,7 @@ class EarlyEndRulesTest {
   EarlyEndRulesTest() {
     builder.earlyEnd = "read 9 of 8 rows";
     builder.topology =
-        Format2Facts.describeTopology(
+        ObservationFactory.describeTopology(
             List.of(
                 "database-1", "database-2", "database-3", "ledger-1", "worker-1", "controller-1"));
   }
@@ -70,7 +69,7 @@ class EarlyEndRulesTest {
   void onlyAnOverlappingHarnessStepOnThePathExplainsARead(
       String target, long startMillis, long endMillis, RoundClass expected) {
     builder.harnessSteps.add(
-        new StepObservation(
+        ObservationFactory.createStep(
             "harness",
             "signal",
             List.of(target),

@@ -33,7 +33,6 @@ import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
-import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -160,7 +159,7 @@ class EvidenceRulesTest {
   void harnessFaultThatDisconnectsClientsAroundTheFaultIsUnderLoad(
       String action, String peer, long millis, boolean expected) {
     harnessSteps.add(
-        new StepObservation(
+        ObservationFactory.createStep(
             "cut",
             action,
             List.of("worker-1"),
@@ -189,7 +188,7 @@ class EvidenceRulesTest {
     List<StepEffect> effects = List.of(new StepEffect(OLD, "worker-1", 1));
     steps.set(
         0,
-        new StepObservation(
+        ObservationFactory.createStep(
             "cut",
             action,
             List.of(OLD),
@@ -446,7 +445,7 @@ class EvidenceRulesTest {
   void agentMustNotDelayTheLastHeal(long responseMillis, boolean expected) {
     addEarlierStep("link-stall", List.of(OTHER), "signal");
     steps.add(
-        new StepObservation(
+        ObservationFactory.createStep(
             "last",
             "heal",
             List.of(),
@@ -529,7 +528,7 @@ class EvidenceRulesTest {
   private void addEarlierStep(String action, List<String> targets, String faultAction) {
     steps.set(
         0,
-        new StepObservation(
+        ObservationFactory.createStep(
             "first",
             action,
             targets,
@@ -577,7 +576,7 @@ class EvidenceRulesTest {
 
   private static StepObservation createStep(
       String name, String action, long millis, List<String> peers, StepEffect... effects) {
-    return new StepObservation(
+    return ObservationFactory.createStep(
         name,
         action,
         List.of(OLD),
@@ -640,16 +639,22 @@ class EvidenceRulesTest {
             null,
             false,
             null,
-            new Observations(
-                roles,
-                List.of(round),
-                harnessSteps,
-                List.of(),
-                servers,
-                servers,
-                false,
-                end,
-                null));
+            ObservationFactory.createObservations(
+                    roles,
+                    List.of(round),
+                    harnessSteps,
+                    List.of(),
+                    servers,
+                    servers,
+                    false,
+                    end,
+                    null)
+                .withTopology(
+                    ObservationFactory.describeTopology(
+                        Stream.concat(
+                                roles.stream().map(RoleObservation::node),
+                                Stream.of("worker-1", "ledger-1"))
+                            .toList())));
     Outcomes outcomes = new Outcomes();
     if (intermediateAck) {
       outcomes.add(1, 7_000, 7_000, Outcome.ACKNOWLEDGED, NEW);

@@ -167,7 +167,7 @@ class HarnessFailureRulesTest {
               trial
                   .withObject("/observations/rounds/0/steps/0")
                   .put("action", "external")
-                  .remove("properties");
+                  .putPOJO("properties", ObservationFactory.describeAction("external"));
               trial.withObject("/placement").put("failover-manager", "machine of database-1");
               trial.withObject("/settings/database").put("cluster", attachedCluster);
             });

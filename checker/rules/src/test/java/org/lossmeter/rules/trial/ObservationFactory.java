@@ -1,9 +1,8 @@
-package org.lossmeter.recording.observation;
+package org.lossmeter.rules.trial;
 
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ActionProperties;
@@ -11,12 +10,74 @@ import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.recording.observation.StepEffect;
+import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
 
-/** Migrates format 2, which implies a topology and action properties by a closed set of names. */
-public final class Format2Facts {
-  private Format2Facts() {}
+/** Creates observations whose action properties and topology follow from the usual names. */
+public final class ObservationFactory {
+  private static final List<String> HARNESS_PROCESSES = List.of("controller", "ledger-1");
 
-  /** Throws an {@link IllegalArgumentException} if format 2 has no such {@code action}. */
+  private ObservationFactory() {}
+
+  public static StepObservation createStep(
+      String name,
+      String action,
+      List<String> targets,
+      List<String> peers,
+      long startMillis,
+      Long endMillis,
+      StepObservation.Status status,
+      String detail,
+      List<StepEffect> effects) {
+    return new StepObservation(
+        name,
+        action,
+        targets,
+        peers,
+        startMillis,
+        endMillis,
+        status,
+        detail,
+        effects,
+        describeAction(action));
+  }
+
+  /** The topology has the nodes of {@code roles}, and {@link #HARNESS_PROCESSES}. */
+  public static Observations createObservations(
+      List<RoleObservation> roles,
+      List<RoundObservation> rounds,
+      List<StepObservation> harnessSteps,
+      List<UnplannedFault> unplannedFaults,
+      List<ServerObservation> servers,
+      List<ServerObservation> finalServers,
+      boolean rateMeasured,
+      LoadObservation totalLoad,
+      String earlyEnd) {
+    ProcessGraph topology =
+        describeTopology(
+            Stream.concat(roles.stream().map(RoleObservation::node), HARNESS_PROCESSES.stream())
+                .toList());
+    return new Observations(
+        roles,
+        rounds,
+        harnessSteps,
+        unplannedFaults,
+        servers,
+        finalServers,
+        rateMeasured,
+        totalLoad,
+        earlyEnd,
+        topology,
+        false,
+        null);
+  }
+
   static ActionProperties describeAction(String action) {
     return switch (action) {
       case "wait", "heal" -> new ActionProperties(Impact.NONE, Evidence.NONE);
@@ -72,18 +133,5 @@ public final class Format2Facts {
               .toList();
       case CONTROLLER, LEDGER, STORE_MEMBER -> List.of();
     };
-  }
-
-  /** Returns the failure that the text {@code earlyEnd} describes. Its time is unknown. */
-  public static Optional<RoundsFailure> findRoundsFailure(String earlyEnd) {
-    return Map.of(
-            "the read of round (?!.*the workers .* are not ready).*", RoundsFailure.Kind.READ,
-            "the restore after round .*", RoundsFailure.Kind.RESTORE,
-            "the cluster was degraded .* did not replicate .*", RoundsFailure.Kind.REPLICATION)
-        .entrySet()
-        .stream()
-        .filter(entry -> earlyEnd.matches("(?s)" + entry.getKey()))
-        .map(entry -> new RoundsFailure(entry.getValue(), 0, Long.MAX_VALUE))
-        .findFirst();
   }
 }

@@ -27,7 +27,8 @@ class RestoreRulesTest {
     List<StepEffect> effects =
         effectCount == null ? List.of() : List.of(StepEffect.ofProcess(NODE, effectCount));
     StepObservation wipe =
-        new StepObservation("wipe", "wipe", List.of(NODE), List.of(), 0, 0L, status, "", effects);
+        ObservationFactory.createStep(
+            "wipe", "wipe", List.of(NODE), List.of(), 0, 0L, status, "", effects);
     RoundObservation round =
         RoundObservation.NONE
             .withFurtherSteps(List.of(wipe), 0L)

@@ -70,7 +70,7 @@ public final class RoundsBuilder {
   public String earlyEnd;
   RoundsFailure roundsFailure;
   final List<StepObservation> harnessSteps = new ArrayList<>();
-  ProcessGraph topology;
+  ProcessGraph topology = ObservationFactory.describeTopology(NODES);
   public Invalidity invalidity;
 
   private final int plannedCount;
@@ -151,7 +151,7 @@ public final class RoundsBuilder {
     IdentitySet window = sendWrites(10, Outcome.ACKNOWLEDGED);
     faultStart = markStep(Marker.qualifyStep(rounds.size() + 1, Marker.REFERENCE_STEP));
     step =
-        new StepObservation(
+        ObservationFactory.createStep(
             Marker.REFERENCE_STEP,
             faultAction,
             List.of(getPrimary()),
@@ -325,7 +325,7 @@ public final class RoundsBuilder {
   public void addStep(String action, String node, long startMillis) {
     markStep(Marker.qualifyStep(rounds.size() + 1, action));
     laterSteps.add(
-        new StepObservation(
+        ObservationFactory.createStep(
             action,
             action,
             List.of(node),

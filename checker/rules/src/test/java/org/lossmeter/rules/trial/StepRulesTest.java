@@ -21,7 +21,6 @@ import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.recording.StepEvidence;
-import org.lossmeter.recording.observation.Format2Facts;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
@@ -63,7 +62,7 @@ class StepRulesTest {
         Stream.of(StepObservation.Status.values())
             .map(
                 status ->
-                    new StepObservation(
+                    ObservationFactory.createStep(
                         status.name(), "heal", List.of(), List.of(), 0, 0L, status, "", List.of()))
             .toList();
 
@@ -77,7 +76,7 @@ class StepRulesTest {
   void unknownActionNeedsRecordedProperties() {
     assertThatThrownBy(
             () ->
-                new StepObservation(
+                ObservationFactory.createStep(
                     "step",
                     "unknown",
                     List.of(),
@@ -93,7 +92,7 @@ class StepRulesTest {
   @Test
   void format2ImpliesTheLinksOfRoutersAndStoreMembers() {
     ProcessGraph graph =
-        Format2Facts.describeTopology(
+        ObservationFactory.describeTopology(
             List.of(
                 "database-1",
                 "worker-1",

@@ -314,7 +314,7 @@ class SuccessorRulesTest {
   void onlyAConfirmedLaterExitShowsThatASuccessorWasAlive(
       StepObservation.Status status, long millis, boolean expected) {
     StepObservation exit =
-        new StepObservation(
+        ObservationFactory.createStep(
             "exit",
             "power-cut",
             List.of("b"),

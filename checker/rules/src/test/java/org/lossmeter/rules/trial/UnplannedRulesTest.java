@@ -77,7 +77,7 @@ class UnplannedRulesTest {
     fixture.observeRole(600, PRIMARY, NodeRole.REPLICA, 2);
     ServerObservation unchanged = new ServerObservation(PRIMARY, "1", new TreeMap<>());
     Observations observed =
-        new Observations(
+        ObservationFactory.createObservations(
             List.of(),
             List.of(createRound(List.of(), 10_000)),
             List.of(),
@@ -103,7 +103,7 @@ class UnplannedRulesTest {
     UnplannedFault fault =
         new UnplannedFault(UnplannedFault.Kind.STOPPED, process, "", startMillis, endMillis);
     Observations observed =
-        new Observations(
+        ObservationFactory.createObservations(
             List.of(),
             rounds,
             List.of(),

@@ -78,7 +78,7 @@ class UnreachableSuccessorsTest {
   void stepThatAFailedMachineLeftUnfinishedExplainsTheSilence(
       UnplannedFault.Kind kind, StepObservation.Status status, boolean expected) {
     StepObservation step =
-        new StepObservation(
+        ObservationFactory.createStep(
             "step",
             "power-cut",
             List.of("b"),
@@ -98,7 +98,7 @@ class UnreachableSuccessorsTest {
   }
 
   private static StepObservation createStep(String action, String node, long endMillis) {
-    return new StepObservation(
+    return ObservationFactory.createStep(
         "step",
         action,
         List.of(node),

@@ -111,7 +111,7 @@ final class InjectionWatch {
 
   private static boolean mayDelayStatus(StepObservation step, String node) {
     return step.injectsFault()
-        && !step.resolveProperties().affectsLinks()
+        && !step.properties().affectsLinks()
         && (step.targets().isEmpty() ? step.mayCauseElection() : step.targets().contains(node));
   }
 

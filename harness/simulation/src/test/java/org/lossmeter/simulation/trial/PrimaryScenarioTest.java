@@ -1,19 +1,21 @@
 package org.lossmeter.simulation.trial;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
+import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
+
 import org.junit.jupiter.api.Test;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
-import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
 
 /** Named scenarios in which the polls do not show which node is the latest primary. */
 class PrimaryScenarioTest {
   private static final String ASYNC = "replication.mode=async";
   private static final String RESTART_AS_PRIMARY = "failover.restart_as_primary=true";
 
-  /** The controller cannot reach the successor, so the restarted primary looks like the only one. */
+  /**
+   * The controller cannot reach the successor, so the restarted primary looks like the only one.
+   */
   @Test
   void restartAfterTheElectionOfAnUnseenSuccessorRaisesTheUpperBound() {
     new NamedScenario(
@@ -37,11 +39,16 @@ class PrimaryScenarioTest {
             run -> !run.listServingRestarts().isEmpty() && run.hasAckOfDeposedPrimary());
   }
 
-  /** The restart is writable first, and looks like the only primary while the successor is stopped. */
-@Test
-void deposedRestartBesideASilentSuccessorLosesNoneOfItsAcks() {
-new NamedScenario(ASYNC, RESTART_AS_PRIMARY, "failover.detection_timeout=1500ms", "failover.deadline=8s")
-.setSteps(random -> """
+  /**
+   * The restart is writable first, and looks like the only primary while the successor is stopped.
+   */
+  @Test
+  void deposedRestartBesideASilentSuccessorLosesNoneOfItsAcks() {
+    new NamedScenario(
+            ASYNC, RESTART_AS_PRIMARY, "failover.detection_timeout=1500ms", "failover.deadline=8s")
+        .setSteps(
+            random ->
+                """
                 name: fault, action: power-cut, target: primary
                 action: link-stall, target: primary, peers: peers
                 action: restart, target: primary
@@ -50,13 +57,18 @@ new NamedScenario(ASYNC, RESTART_AS_PRIMARY, "failover.detection_timeout=1500ms"
                 action: wait, duration: 1500ms
                 action: link-stall, target: replicas, peers: [controller, clients], duration: %dms
                 action: wait, duration: 5s
-                action: heal""".formatted(random.nextInt(2_500, 4_000)))
-.runUntilReached("a deposed restart served clients while its successor was silent",
- run -> !run.listServingRestarts().isEmpty() && run.hasAckOfDeposedPrimary() && run.hasSuccessorThatTurned(NodeRole.UNREACHABLE));
-}
+                action: heal"""
+                    .formatted(random.nextInt(2_500, 4_000)))
+        .runUntilReached(
+            "a deposed restart served clients while its successor was silent",
+            run ->
+                !run.listServingRestarts().isEmpty()
+                    && run.hasAckOfDeposedPrimary()
+                    && run.hasSuccessorThatTurned(NodeRole.UNREACHABLE));
+  }
 
-@Test
-void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
+  @Test
+  void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
     new NamedScenario(ASYNC, RESTART_AS_PRIMARY, "failover.detection_timeout=600ms")
         .setSteps(
             random ->
@@ -75,10 +87,14 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
   @Test
   void stalePrimaryThatRepliesFirstAfterAGapIsNotTheLatest() {
     new NamedScenario(ASYNC, "fault.type=split-brain", "failover.detection_timeout=1500ms")
-        .addProcessFailure(random -> new Scenario.Failure("controller", random.nextInt(3_500, 8_000), 2_900))
+        .addProcessFailure(
+            random -> new Scenario.Failure("controller", random.nextInt(3_500, 8_000), 2_900))
         .runUntilReached(
             "two primaries served clients during a gap in the polls",
-            run -> run.hasRole(NodeRole.UNOBSERVED) && run.hasAckOfDeposedPrimary() && run.countLost() > 0);
+            run ->
+                run.hasRole(NodeRole.UNOBSERVED)
+                    && run.hasAckOfDeposedPrimary()
+                    && run.countLost() > 0);
   }
 
   @Test
@@ -94,7 +110,9 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
                     action: wait, duration: 3s""")
                 .runUntilReached(
                     "the successor missed polls while its predecessor served clients",
-                    run -> run.hasSuccessorThatTurned(NodeRole.UNREACHABLE) && run.hasAckOfDeposedPrimary()))
+                    run ->
+                        run.hasSuccessorThatTurned(NodeRole.UNREACHABLE)
+                            && run.hasAckOfDeposedPrimary()))
         .allMatch(run -> run.getResult().lossBounds().upper() == run.countLost());
   }
 
@@ -106,7 +124,10 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
         .addMachineFailure(LOST, "database-2", 1, Stage.SETTLE, 0, 0)
         .runUntilReached(
             "the successor's machine was lost",
-            run -> run.countMachineFailures() == 2 && run.listServingPrimaries().size() == 2 && run.listServingPrimaries().get(1).node().equals("database-2"));
+            run ->
+                run.countMachineFailures() == 2
+                    && run.listServingPrimaries().size() == 2
+                    && run.listServingPrimaries().get(1).node().equals("database-2"));
   }
 
   /** The successor's agent pauses, and so cannot end the stall of its links. */
@@ -120,10 +141,15 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
             action: wait, duration: 1s
             name: cut, action: link-stall, target: current-primary, peers: [controller, failover-manager]
             action: wait, duration: 4s""")
-        .addMachineFailure(random -> new MachineFailure(SLOW_AGENT, "database-" + random.nextInt(2, 4), 1, Stage.STEP, 3_000, 25_000))
+        .addMachineFailure(
+            random ->
+                new MachineFailure(
+                    SLOW_AGENT, "database-" + random.nextInt(2, 4), 1, Stage.STEP, 3_000, 25_000))
         .runUntilReached(
             "a paused agent kept the successor cut off",
-            run -> run.streamSteps("cut").anyMatch(step -> step.lastsBeyond(step.startMillis() + 20_000)));
+            run ->
+                run.streamSteps("cut")
+                    .anyMatch(step -> step.lastsBeyond(step.startMillis() + 20_000)));
   }
 
   @Test
@@ -141,13 +167,20 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
             action: wait, duration: 600ms
             action: link-stall, target: primary, peers: all
             action: wait, duration: 2s""")
-        .runUntilReached("a restart served clients before their markers", run -> !run.listServingRestarts().isEmpty());
+        .runUntilReached(
+            "a restart served clients before their markers",
+            run -> !run.listServingRestarts().isEmpty());
   }
 
   /** A later round loses the same acks, which must not shrink the first round's upper bound. */
   @Test
   void laterLossKeepsTheBoundOfAnUnreadPrimary() {
-    new NamedScenario(ASYNC, RESTART_AS_PRIMARY, "fault.count=3", "load.duration=9s", "fault.requires_failover=false")
+    new NamedScenario(
+            ASYNC,
+            RESTART_AS_PRIMARY,
+            "fault.count=3",
+            "load.duration=9s",
+            "fault.requires_failover=false")
         .setSteps(
             """
             name: fault, action: link-stall, target: primary, peers: peers
@@ -184,7 +217,8 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
             action: wait, duration: 1s""")
         .runUntilReached(
             "several primaries served clients unseen, and old rows were hidden",
-            run -> run.listServingPrimaries().size() > 3 && run.hasReason(1, Reason.UNREAD_PRIMARY));
+            run ->
+                run.listServingPrimaries().size() > 3 && run.hasReason(1, Reason.UNREAD_PRIMARY));
   }
 
   @Test
@@ -198,7 +232,8 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
             action: heal
             action: wait, duration: 1s
             action: switchover""")
-        .runUntilReached("a read lacked old rows", run -> !run.summary().truth().getMissingAtReads().isEmpty());
+        .runUntilReached(
+            "a read lacked old rows", run -> !run.summary().truth().getMissingAtReads().isEmpty());
   }
 
   /** The simulated truth once ended such a round on the restart, although no client had used it. */
@@ -212,15 +247,21 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
             action: wait, until: promotion
             action: restart, target: primary
             action: wait, duration: 2600ms""")
-        .addMachineFailure(random -> new MachineFailure(LOST, "failover-manager", 1, Stage.STEP, random.nextInt(1_500, 5_000), 0))
+        .addMachineFailure(
+            random ->
+                new MachineFailure(
+                    LOST, "failover-manager", 1, Stage.STEP, random.nextInt(1_500, 5_000), 0))
         .runUntilReached(
             "a machine failed while a restart in an old term was writable",
-            run -> run.countMachineFailures() == 1 && run.summary().truth().listPromotions().size() > 2);
+            run ->
+                run.countMachineFailures() == 1
+                    && run.summary().truth().listPromotions().size() > 2);
   }
 
   @Test
   void roundThatEndsOnADeposedPrimaryListsOnlyTrueLoss() {
-    new NamedScenario("replication.fallback_timeout=400ms", "fault.count=2", "fault.requires_failover=false")
+    new NamedScenario(
+            "replication.fallback_timeout=400ms", "fault.count=2", "fault.requires_failover=false")
         .setSteps(
             """
             name: fault, action: link-stall, target: primary, peers: peers
@@ -229,6 +270,7 @@ void restartJustAfterItsSuccessorsElectionIsANewPrimary() {
             action: signal, signal: kill, target: replica-1
             action: power-cut, target: replica-2
             action: heal""")
-        .runUntilReached("a deposed primary outlived its successor", ScenarioRun::hasAckOfDeposedPrimary);
+        .runUntilReached(
+            "a deposed primary outlived its successor", ScenarioRun::hasAckOfDeposedPrimary);
   }
 }

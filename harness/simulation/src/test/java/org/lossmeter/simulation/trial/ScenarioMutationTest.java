@@ -24,10 +24,24 @@ class ScenarioMutationTest {
 
   static List<Arguments> listDefects() {
     return List.of(
-describeDefect(PrimaryScenarioTest.class, "deposedRestartBesideASilentSuccessorLosesNoneOfItsAcks", "FINDINGS_LIST_ONLY_TRUE_LOSS",
- new SourceMutant(RULES, "rules.trial.PrimaryTimeline", "boolean isSuccessor(RoleObservation promotion, RoleObservation other) {", "boolean isSuccessor(RoleObservation promotion, RoleObservation other) { if (true) return false;")),
-describeDefect(PrimaryScenarioTest.class, "restartAfterTheElectionOfAnUnseenSuccessorRaisesTheUpperBound", "TRUE_LOSS_IS_WITHIN_BOUNDS",
- new SourceMutant(RULES, "rules.trial.PrimaryRules", ".filter(timeline::isRestart)", ".filter(promotion -> false)")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "deposedRestartBesideASilentSuccessorLosesNoneOfItsAcks",
+            "FINDINGS_LIST_ONLY_TRUE_LOSS",
+            new SourceMutant(
+                RULES,
+                "rules.trial.PrimaryTimeline",
+                "boolean isSuccessor(RoleObservation promotion, RoleObservation other) {",
+                "boolean isSuccessor(RoleObservation promotion, RoleObservation other) { if (true) return false;")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "restartAfterTheElectionOfAnUnseenSuccessorRaisesTheUpperBound",
+            "TRUE_LOSS_IS_WITHIN_BOUNDS",
+            new SourceMutant(
+                RULES,
+                "rules.trial.PrimaryRules",
+                ".filter(timeline::isRestart)",
+                ".filter(promotion -> false)")),
         describeDefect(
             PrimaryScenarioTest.class,
             "restartJustAfterItsSuccessorsElectionIsANewPrimary",

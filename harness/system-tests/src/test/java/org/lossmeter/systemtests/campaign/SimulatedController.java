@@ -43,6 +43,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.history.SyntheticHistory;
+import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.rules.trial.SamplesBuilder;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -195,7 +196,7 @@ final class SimulatedController {
     LoadObservation promotion = createLoad(FAULT_SEQUENCE + 4, "database-2");
     LoadObservation end = createLoad(WRITE_COUNT, "database-2");
     StepObservation kill =
-        new StepObservation(
+        ObservationFactory.createStep(
             Marker.REFERENCE_STEP,
             "signal",
             List.of("database-1"),
@@ -205,7 +206,7 @@ final class SimulatedController {
             StepObservation.Status.APPLIED,
             "",
             List.of(StepEffect.ofProcess("database-1", 1)));
-    return new Observations(
+    return ObservationFactory.createObservations(
         List.of(
             new RoleObservation(0, "database-1", NodeRole.PRIMARY, 1, "first", null, false),
             RoleObservation.ofRole(fault.millis() + 1, "database-1", NodeRole.UNREACHABLE),
