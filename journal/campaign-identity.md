@@ -34,7 +34,22 @@ copy would then print fewer losses than the same machine had already established
 Manifests merge by union, and a running attempt's finding can be withdrawn by later evidence. A manifest therefore also lists withdrawals.
 Otherwise a loss that never happened would block its fingerprint on those agents for good.
 
+Keeping seven campaigns first made every listing of an agent's attempts up to eight times as large. Agents now omit the recordings that a seal
+covers, except from the listing for that campaign's own rebuild.
+
+## Checks
+
+A campaign of three real trials, of which the second lost writes, was backed up during that trial. On three agents it was then killed before the loss, after
+the round that found it, and after its collection, or it ran to its seal. Without agents it was killed after the round, or ran to its seal.
+Each of the six was moved, copied, restored with and without its state directory, rebuilt, pooled with a clean campaign and excluded. None of the 61
+reports said `yes`, and none that included the loss or reached an agent had fewer lost writes than were established. The clean campaign alone
+gave a `yes` all six times, and repeating its command left its seal unchanged.
+
+Six defects were planted in one build: trusting a local backup, creating a name without a majority, keeping one campaign, waiting for unreachable
+nodes, dropping known losses, and counting uncollected attempts as invalid. The test of each one failed.
+
 ## Limits
 
 A state directory from the same backup looks current. A campaign that nobody names and no reachable machine knows is invisible, and so is
-a follow-up to a machine that has only the copy from before it. Answers list the IDs that they cover for that reason.
+a follow-up to a machine that has only the copy from before it. Answers list the IDs that they cover for that reason. Only the losses of
+profiles under test are listed or kept from `--exclude`, and not those of controls.
