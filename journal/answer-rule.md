@@ -79,12 +79,12 @@ do, for each fault. The errors are one bootstrap standard error.
 
 ```sh
 java -cp "$(benchmarks/detection/print-class-path)" org.lossmeter.simulation.trial.CorrelationSimulation \
-  control 13 26 replication.mode=async > async.jsonl    # for a bug, put "out/bugs/NAME/lib/*" first on the class path
+  control 14 26 replication.mode=async > async.jsonl    # for a bug, put "out/bugs/NAME/lib/*" first on the class path
 python3 benchmarks/detection/correlation.py async.jsonl out/detection/*.jsonl
 ```
 
 The expectation was that every fault would be far below the default, because each round draws its own variation. Most are, but
-13 simulated trials of `pause` under async lost writes in 7 to 25 of their 26 rounds. That figure is the highest of twelve, so it is biased
+14 simulated trials of `pause` under async lost writes in 7 to 24 of their 26 rounds. That figure is the highest of twelve, so it is biased
 upwards, and its cause was not found. The default therefore stays at 0.2. All of these systems are the built-in database, and the real
 trials shared one machine. Real servers, and trials on machines that differ, are unmeasured.
 
