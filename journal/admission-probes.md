@@ -69,3 +69,14 @@ The simulation has no hooks, routers or real servers, and the oracle did not run
 | A router's clients are silent, not refused, during an election | Excused | Idle |
 | A hook's partition that only the detection timeout, the hook's exit, a heartbeat or log positions dated | Conclusive | Idle, unless commits wait, the controller loses the primary, or the hook prints `applied` |
 | Commits wait, but a replica confirms one meanwhile; or they wait beyond `load.timeout` with cancelling clients | Idle | Load, if probes are admitted, because the writes then arrive |
+
+## Rounds on real processes
+
+These varied preset rounds ran on four cores of a machine whose load average was 60 to 140, on builds from during the change. They are too few to show a share of 99%.
+
+| Servers | Conclusive | Reasons of the others |
+|---|--:|---|
+| Built-in, semi-sync, 11 faults | 54 of 55 | A machine responded 1.2 s late to a step |
+| MySQL, semi-sync, 6 faults | 20 of 21 | The harness delayed a step |
+| Redis under Sentinel, 7 faults | 20 of 21 | The harness delayed a step |
+| PostgreSQL under Patroni, 2 partitions | 4 of 4, all with a loss | Three had `insufficient_acks` as well, and none when their samples were judged again with the allowance for reconnects |

@@ -21,13 +21,11 @@ import org.lossmeter.simulation.kernel.Simulator;
 final class SimulatedClusterPort implements ClusterPort {
   private static final long POLL_INTERVAL_NANOS = 50 * Simulator.MILLISECOND;
 
-  private final TrialEnvironment environment;
   private final SimulatedCluster<?> cluster;
   private final GroundTruth truth;
   private final ControllerLinks links;
 
   SimulatedClusterPort(TrialEnvironment environment, ControllerLinks links) {
-    this.environment = environment;
     this.cluster = environment.cluster();
     this.truth = environment.truth();
     this.links = links;
