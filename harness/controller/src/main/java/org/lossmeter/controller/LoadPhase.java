@@ -194,6 +194,8 @@ final class LoadPhase {
     return context
         .processWatch()
         .awaitRepliesOrLosses()
+        // An agent that has just resumed holds the record of the pause that explains the failure.
+        .thenCompose(unused -> context.events().readAllEvents())
         .thenCompose(unused -> rounds.publishEnd(report.end()))
         .thenRun(() -> publishingFailure = false)
         .thenRun(() -> processListener.accept(context.processWatch().getReport()));

@@ -317,6 +317,8 @@ class SqlWriteConnectionTest {
             () -> queryIdentity(servingNode),
             "queryProcessIdentity",
             () -> queryIdentity(servingProcess),
+            "queryOriginTerm",
+            () -> "",
             "createCanceller",
             () -> canceller,
             "isRejection",

@@ -131,6 +131,16 @@ public final class EventCollector {
     return listEvents(agents.getHosts(reporters), untilMillis);
   }
 
+  /** Returns the pauses that were fetched from the agents that host no worker and no manager. */
+  public List<Event> listOtherAgentPauses() {
+    List<AgentPort> reportingAgents = agents.getHosts(reporters);
+    return agents.listRequiredAgents().stream()
+        .filter(agent -> !reportingAgents.contains(agent))
+        .flatMap(agent -> getMachine(agent).events.stream())
+        .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))
+        .toList();
+  }
+
   private CompletableFuture<?> saveManagerEvents() {
     Machine machine = getMachine(agents.getHost(MANAGER));
     List<Event> added =

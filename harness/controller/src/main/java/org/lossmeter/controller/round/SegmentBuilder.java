@@ -99,10 +99,9 @@ record SegmentBuilder(
   }
 
   private List<Event> selectEvents(long startMillis, long endMillis) {
-    return context
-        .events()
-        .listWorkerEvents(Math.min(endMillis, context.clock().getMillis()))
-        .stream()
+    return Stream.concat(
+            context.events().listWorkerEvents(Math.min(endMillis, context.clock().getMillis())).stream(),
+            context.events().listOtherAgentPauses().stream())
         .map(
             event ->
                 event.kind().equals(EventKinds.EVENTS_MISSING)

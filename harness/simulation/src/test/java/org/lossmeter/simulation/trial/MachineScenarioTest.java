@@ -42,6 +42,16 @@ class MachineScenarioTest {
             run -> run.countMachineFailures() == 1);
   }
 
+  /** The replica's machine hosts no worker, so only the failure has its events fetched. */
+  @Test
+  void findingOfAFailedRestoreHasThePauseThatExplainsIt() {
+    NamedScenario.createSafePreset("kill-9", 2, "failover.deadline=4s")
+        .addMachineFailure(SILENT, "database-3", 1, Stage.READ, 1_567, 19_654)
+        .runUntilReached(
+            "the pause ended the rounds",
+            run -> run.getResult().reasons().contains(Reason.RESTORE_FAILED));
+  }
+
   @Test
   void silentMachineOfTheManagerDuringAFailoverLeavesNoUnresolvedRound() {
     NamedScenario.createSafePreset("kill-9", 2)
