@@ -28,6 +28,8 @@ Capturing is a separate service interface, so an adapter without it stays valid.
 - **A merged `patroni.yml` cannot delete a key** that was removed from the dynamic configuration, so a captured tool replaces the user's file.
 - **The account's own override hides the server's value** in `pg_settings`, and `pg_file_settings` needs more than `pg_monitor`. The command refuses such an account.
 - **A receiver that is down has no sender.** An inactive slot counts as a peer that can confirm, if a wildcard or an unknown name could match it. A receiver without a slot that is down during the capture is missed.
+- **An override is no setting of the server.** An earlier attempt added the rows of `pg_db_role_setting` to the observed settings. Another role's default then made a new variant, so that an unrepaired
+  cluster's pooled `no` also got a `yes`. Overrides are a field of their own, outside the fingerprint.
 - **A confirming outside peer is refused instead of modelled.** A trial could start a real receiver, but would then have to guess how far it runs ahead of the standbys.
 
 ## What is not reproduced

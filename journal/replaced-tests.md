@@ -165,7 +165,7 @@ Another model read every changed or removed line of the tests from 611f676a to 7
 | `MysqlConnectorTest.logReaderAnswersAnEd25519Challenge` (00dd77c1) | Stricter: 64 bytes instead of any byte. It does not verify the signature |
 | `FaultStepsTest.promoteStepLeavesTheNextTermsToAManagerThatCannotReachTheTarget` (45141e1c) | Weaker, by intent: its term of 102 [caused a loss](terms.md). The same scenario now forbids a higher term than the election's, and distinct terms are the expected failure `promote-shares-term` |
 | `CampaignPoolTest.lossCountsAgainstTheSameServersUnderAnotherObservedReplication` (33d1ebd6) | Stricter. One row expected a false "yes", and now has other servers. That case is the expected failure `restated-mode-splits-plan` |
-| `PostgresqlDialectTest.commitLevelsOfOtherDatabasesAndRolesAreObserved` (7922414d) | Reversed with the [change that it tested](bug-unobserved-commit-level-defaults.md), and as strict as 611f676a. The whole observation must stay equal, for one of the three former defaults |
+| `PostgresqlDialectTest.commitLevelsOfOtherDatabasesAndRolesAreObserved` (7922414d) | Reversed with the [change that it tested](capture.md), and as strict as 611f676a. The whole observation must stay equal, for one of the three former defaults |
 | `PostgresqlReplicationTest.heartbeatIsFlushedWithoutThePrivilegeToEmitAMessage` | Weaker, by intent: the [fallback that it tested](bug-revoked-function-delays-heartbeat.md) was undone. The same set-up must now fail the heartbeat with the name of the function |
 | The other changed tests, fixtures and fakes | As strict or stricter: added cases, constructor arguments, helpers, and fakes whose defaults keep their behaviour |
 

@@ -164,13 +164,16 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
    */
   static String queryReplicaStarts(SqlSession session) throws SQLException {
     long startCount = 0;
+    // MySQL refuses the statement under a low max_join_size, and has no hint that lifts it.
+    String bigSelects = session.queryText("SELECT @@sql_big_selects");
+    session.executeStatement("SET sql_big_selects = 1");
     for (SqlRow counter :
         session.queryRows(
-            BIG_SELECT_PREFIX
-                + "SHOW GLOBAL STATUS WHERE Variable_name IN"
+            "SHOW GLOBAL STATUS WHERE Variable_name IN"
                 + " ('Com_replica_start', 'Com_slave_start', 'Com_start_slave', 'Com_start_all_slaves')")) {
       startCount += counter.getLong("Value");
     }
+    session.executeStatement("SET sql_big_selects = ?", bigSelects.equals("1"));
     return "replica-starts-" + startCount;
   }
 

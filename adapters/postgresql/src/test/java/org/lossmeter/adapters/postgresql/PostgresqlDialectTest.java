@@ -12,6 +12,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.awaitReply;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +36,7 @@ import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.observation.CommitOverride;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.ReplicationMode;
 
@@ -105,7 +107,12 @@ class PostgresqlDialectTest {
     primary.executeStatement(
         "ALTER ROLE lossmeter IN DATABASE template1 SET synchronous_commit = off");
 
-    assertThat(cluster.getAdmin().describeServer(NODE_1)).isEqualTo(original);
+    ServerObservation changed = cluster.getAdmin().describeServer(NODE_1);
+    assertThat(changed.withCommitOverrides(List.of())).isEqualTo(original);
+    assertThat(changed.commitOverrides())
+        .containsExactly(
+            new CommitOverride(
+                "role lossmeter in database template1", "synchronous_commit", "off"));
   }
 
   @ParameterizedTest

@@ -100,7 +100,10 @@ record SegmentBuilder(
 
   private List<Event> selectEvents(long startMillis, long endMillis) {
     return Stream.concat(
-            context.events().listWorkerEvents(Math.min(endMillis, context.clock().getMillis())).stream(),
+            context
+                .events()
+                .listWorkerEvents(Math.min(endMillis, context.clock().getMillis()))
+                .stream(),
             context.events().listOtherAgentPauses().stream())
         .map(
             event ->
