@@ -40,8 +40,9 @@ final class MysqlLossCauses {
           ServerVariables.SYNC_RELAY_LOG,
           "1");
 
+  /** With the flag and the longest timeout, a replica's applier would wait for good. */
   private static final String TOGGLE_REMEDY =
-      "With that timeout, the failover tool must keep the semi-sync source flag off on replicas, or their appliers wait for good.";
+      "Have the failover tool keep the semi-sync source flag off on replicas.";
 
   private MysqlLossCauses() {}
 
@@ -162,7 +163,7 @@ final class MysqlLossCauses {
               LossMechanism.FALLBACK,
               "The semi-sync source flag is set for replicas too, and a promoted node had already fallen back to async replication.",
               "A replica's applier waits for a replica of its own and times out, so the node is async at its promotion.",
-              "Have the failover tool keep the semi-sync source flag off on replicas.",
+              TOGGLE_REMEDY,
               "failover.toggle_semi_sync=true"));
     }
     if (isAdded(server, "read_only") && settings.database().configuration() != null) {
