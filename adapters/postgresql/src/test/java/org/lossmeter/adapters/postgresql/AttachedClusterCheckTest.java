@@ -25,8 +25,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.ProbeDataCleaner;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.ServerCluster;
@@ -73,6 +75,19 @@ class AttachedClusterCheckTest {
       assertThat(observer.describeServer(NODE_1).commitOverrides())
           .containsExactly(new CommitOverride("role payments", "synchronous_commit", "off"));
     }
+  }
+
+  @Test
+  void dropsOnlyTheTableOfItsAttempt() throws IOException {
+    ProbeDataCleaner cleaner = (ProbeDataCleaner) cluster.attachCluster(login, "load.clients=4");
+    assertThat(queryText(TABLE_COUNT)).isEqualTo("1");
+
+    cleaner.deleteProbeData(NODE_1);
+
+    assertThat(
+            queryText(
+                "SELECT string_agg(tablename, ' ') FROM pg_tables WHERE schemaname = 'public'"))
+        .isEqualTo(ProbeTable.forAttempt(cluster.getContext().plan().attemptId()).name());
   }
 
   @Test
