@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.storage.DiscardedWrites;
 
 /**
@@ -22,6 +23,9 @@ public interface NodeLauncher {
    * runs a helper in the namespaces in which the node's own command will start.
    */
   default void setNetworkWrapper(String node, UnaryOperator<List<String>> wrapper) {}
+
+  /** Throws a usage error if this machine cannot apply the trial's disk faults to a node. */
+  default void checkDiskFaults(TrialSettings settings) {}
 
   /** Returns whether the process that emulates the node's disk is stopped or has exited. */
   default boolean hasVolumeFailed(ProcessConfiguration node) {

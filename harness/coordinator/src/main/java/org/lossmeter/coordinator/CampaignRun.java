@@ -56,11 +56,15 @@ public final class CampaignRun {
     this.directory = options.outputDirectory();
   }
 
-  /** Describes the cores, disk and time needed. Starts no process and writes no file. */
+  /** Describes the cores, disk and time needed. Starts no server and keeps no file. */
   public List<String> estimateCampaign() throws IOException {
     plan.listRowSettings().forEach(Adapters::validateSettings);
     Preflight.warnOfUnreadFiles(plan.listRowSettings(), options.log());
     if (options.fleet().isLocal()) {
+      plan.listRowSettings()
+          .forEach(
+              row ->
+                  Adapters.find(row.database().type()).createNodeLauncher().checkDiskFaults(row));
       return new CampaignEstimate(plan, List.of(Fleet.measureLocalMachine(directory)), limits)
           .formatLines();
     }

@@ -217,16 +217,21 @@ class PostgresqlReplicationTest {
   @Test
   void sharedMemoryEndsWithAKilledServerWithoutAnAgent() throws IOException {
     startCluster();
-    String segment =
-        Files.readAllLines(directory.resolve(NODE_1 + "-data/server/data/postmaster.pid")).get(6);
-    String segmentId = segment.substring(segment.lastIndexOf(' ') + 1);
+    List<String> lockLines =
+        Files.readAllLines(directory.resolve(NODE_1 + "-data/server/data/postmaster.pid"));
+    String segmentId = lockLines.get(6).substring(lockLines.get(6).lastIndexOf(' ') + 1);
+    String segment = " +%s +\\d+ +\\d+ +%s .*".formatted(segmentId, lockLines.get(0));
     Path table = Path.of("/proc/sysvipc/shm");
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                Files.readAllLines(table).stream()
-                    .anyMatch(line -> line.matches(" *0 +" + segmentId + " .*")));
+    // The segment ends with the server's IPC namespace or, without one, is marked for removal.
+    if (Files.readSymbolicLink(Path.of("/proc", lockLines.get(0), "ns/ipc"))
+        .equals(Files.readSymbolicLink(Path.of("/proc/self/ns/ipc")))) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  Files.readAllLines(table).stream()
+                      .anyMatch(line -> line.matches(" *0" + segment)));
+    }
 
     cluster.killNode(NODE_1);
 
@@ -235,7 +240,7 @@ class PostgresqlReplicationTest {
         .until(
             () ->
                 Files.readAllLines(table).stream()
-                    .noneMatch(line -> line.matches(" *\\S+ +" + segmentId + " .*")));
+                    .noneMatch(line -> line.matches(" *\\S+" + segment)));
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.ServerCertificate;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.storage.DiscardedWrites;
 import org.lossmeter.volume.Volume;
 
@@ -66,6 +67,11 @@ public final class ServerLauncher implements NodeLauncher {
   public DiscardedWrites cutPower(ProcessConfiguration node, OptionalLong tearingSeed)
       throws IOException {
     return getDirectory(node).discardUnsyncedWrites(tearingSeed);
+  }
+
+  @Override
+  public void checkDiskFaults(TrialSettings settings) {
+    ServerFaults.checkMachine(settings);
   }
 
   @Override

@@ -1,0 +1,61 @@
+# A FUSE volume for real servers' disks
+
+## Problem
+
+Loop devices needed root, and a power cut on them was a freeze, a wait and a kill. The cluster changed in those 100 ms, so some
+counts were the injector's own; see [bug-power-cut-keeps-submitted-writes.md](bug-power-cut-keeps-submitted-writes.md). A frozen
+image also outlived a killed agent.
+
+## A library, or the device
+
+jnr-fuse 0.5.8 runs on Java 17, and jfuse needs Java 22. Commit 7405243b has a write path on jnr-fuse, without an undo log, and
+the comparison. These are three alternating runs on two cores of a busy machine.
+
+| | jnr-fuse | `/dev/fuse` through JNA, with the undo log |
+|---|---|---|
+| Start, s | 1.17, 1.33, 1.12 | 0.63, 0.70, 0.66 |
+| Append of 100 B, median µs | 89, 92, 75 | 87, 99, 79 |
+| Overwrite of 8 KiB, median µs | 124, 120, 97 | 103, 122, 32 |
+| New dependencies | 13 jars of 4.5 MB, and libfuse 2 | None |
+
+Speed does not decide. The library blocks one thread for each stalled fsync, and needs a system package. With the device, one
+thread defers replies and reads the power flag before each, so the volume has no lock. We chose the device.
+
+## Decisions
+
+- **A process of its own.** A process that is killed while it waits for its own filesystem never exits.
+- **Stalled fsyncs are parked with ptrace.** The kernel locks a file during its FSYNC request, which blocks writes and would hide
+  the loss of background syncs. The volume replies at once and stops the caller before it returns. Redis with `everysec` then lost
+  917 to 1,037 writes at 200 a second in a stall of over 4 s, in 5 of 5 rounds.
+- **`syncfs` never arrives.** PostgreSQL's one use of it is replaced by the equivalent `fsync` method.
+- **SIGSTOP ends clients' connections**, 0.1 to 8 ms after the flag, and once 20 ms, on an overloaded machine. A worker that read
+  the flag would drop acks that had already reached its socket, which are the ones most likely to be lost.
+- **The flag waits at most 4 ms for the packet filter.** Without that bound, the first cut under Patroni waited 15.6 ms.
+
+## Wrong guesses
+
+- An instant cut would expose `remote_write` by itself. With an fsync of 1 ms, one cut at 260 writes a second lost nothing.
+  `cluster-power-cut` now slows PostgreSQL's standbys by 50 ms in a step of its own, and lost writes in 10 of 10 rounds.
+- One SIGSTOP stops a process. The main thread of Redis waited for its volume and kept the signal, so each thread now gets one.
+- A direct write needs an fsync of its own file. InnoDB relies on any fsync to flush the device, and the 18th cut of one MySQL
+  server left a torn page that its doublewrite file lacked. Any fsync now makes earlier direct writes durable.
+
+## Results
+
+All ran as an unprivileged user, before that last fix. A single server's cuts alternated with and without torn writes.
+
+| Cuts that lost acks | Safe | Unsafe |
+|---|---|---|
+| Trials of PostgreSQL, `on` and `remote_write` | 0 of 10 | 10 of 10 |
+| Trials of Redis, `always` and `everysec` | 0 of 14 | 8 of 8 |
+| One PostgreSQL server | 0 of 110 | |
+| One Redis server, `always` and `everysec` | 0 of 120 | 20 of 20 |
+| One MySQL server, `sync_binlog` 1 and 0 | 0 of 17, then the torn page | 7 of 10 |
+| A primary and one replica that confirm on receipt, with a healthy survivor | PostgreSQL 0 of 8, MySQL 0 of 5 | |
+
+Twelve kills of an agent, in set-up, a stall, a cut and a restart, left no process, mount or segment.
+
+**The throughput misses its target** of 0.8 times the loop devices in three of five cases; [Disks](../docs/disks.md#throughput)
+has the medians. PostgreSQL reaches 0.59 with 32 clients and 1.01 with 400, MySQL 0.41 and 0.20, and Redis its offered rate.
+MySQL's limit does not depend on the clients, which suggests the round trip of each relay log write. That was not profiled. Polling
+the device briefly before sleeping, and the kernel's writeback cache, were not tried.
