@@ -15,3 +15,7 @@
 `verify` renders each report and compares the bytes. Only the launcher's name in rerun commands is normalized, because a checkout and
 a distribution of one build differ in it. For another build, the conclusions in `campaign.json` are compared, and the report files
 are counted as not checked.
+
+At first that trusted `campaign.json` to name its build, so one edited character in `report_build_version` or `format_version` let any
+report pass. Both must now agree with the recordings. No recording names the build of a pooled report, so another build's fails; unlike a
+campaign, it can be written again.

@@ -10,12 +10,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.lossmeter.common.Lists;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignSeal;
+import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.Pooling;
 
 /**
@@ -60,7 +64,8 @@ public final class CampaignPool {
 
   /**
    * Lets the report give a yes without the campaign {@code campaignId}. If that was added, the
-   * report omits its attempts, unless one under test lacks an acknowledged write.
+   * report omits its attempts, unless one under test lacks an acknowledged write, or one of a
+   * control does on a system that may be that of a profile under test.
    */
   public void excludeCampaign(String campaignId) {
     excludedIds.add(CampaignSeal.parseFirstId(campaignId));
@@ -73,7 +78,13 @@ public final class CampaignPool {
    */
   public CampaignReport buildReport(double targetBound) {
     List<TrialSummary> merged = Pooling.mergeCopies(trials);
-    List<CampaignInfo> ordered = applyExclusions(Lists.groupBy(merged, TrialSummary::campaignId));
+    return new CampaignReport(
+        evaluateCampaigns(applyExclusions(listRetainedIds(merged)), merged, targetBound),
+        baseDirectory);
+  }
+
+  private CampaignResult evaluateCampaigns(
+      List<CampaignInfo> ordered, List<TrialSummary> merged, double targetBound) {
     List<String> ids = ordered.stream().map(CampaignInfo::campaignId).toList();
     List<TrialSummary> included =
         merged.stream()
@@ -81,28 +92,57 @@ public final class CampaignPool {
             .map(trial -> allTrialsPending ? trial.withPending(true) : trial)
             .sorted(Comparator.comparingInt(trial -> ids.indexOf(trial.campaignId())))
             .toList();
-    return new CampaignReport(
-        CampaignResult.of(ordered, settingsByDigest, included, targetBound), baseDirectory);
+    return CampaignResult.of(ordered, settingsByDigest, included, targetBound);
+  }
+
+  /** Returns the campaigns with a loss that an exclusion must not remove. */
+  private Set<String> listRetainedIds(List<TrialSummary> merged) {
+    if (excludedIds.isEmpty()) {
+      return Set.of();
+    }
+    List<ProfileSummary> profiles =
+        evaluateCampaigns(listCampaigns(), merged, Answer.DEFAULT_TARGET)
+            .describeProfiles()
+            .stream()
+            .map(ProfileView::getProfile)
+            .toList();
+    Set<ProfileSummary.Reference> blockers =
+        profiles.stream()
+            .filter(
+                profile -> !excludedIds.containsAll(TrialSummary.listCampaignIds(profile.trials())))
+            .flatMap(profile -> profile.blockingProfiles().stream())
+            .collect(Collectors.toSet());
+    return TrialSummary.listCampaignIds(
+        profiles.stream()
+            .filter(
+                profile ->
+                    profile.isUnderTest()
+                        || blockers.contains(
+                            new ProfileSummary.Reference(profile.name(), profile.variant())))
+            .flatMap(profile -> profile.trials().stream())
+            .filter(trial -> trial.attempts().stream().anyMatch(AttemptRules::hasMissingAck))
+            .toList());
+  }
+
+  /** Returns all added campaigns, oldest first. */
+  private List<CampaignInfo> listCampaigns() {
+    return campaigns.values().stream()
+        .sorted(
+            Comparator.comparing((CampaignInfo campaign) -> Instant.parse(campaign.startedAt()))
+                .thenComparing(CampaignInfo::campaignId))
+        .toList();
   }
 
   /**
    * Returns the campaigns that stay, oldest first. The last one lists those that do not, and what
    * they knew.
    */
-  private List<CampaignInfo> applyExclusions(Map<String, List<TrialSummary>> trialsById) {
-    List<CampaignInfo> ordered =
-        campaigns.values().stream()
-            .sorted(
-                Comparator.comparing((CampaignInfo campaign) -> Instant.parse(campaign.startedAt()))
-                    .thenComparing(CampaignInfo::campaignId))
-            .toList();
+  private List<CampaignInfo> applyExclusions(Set<String> retainedIds) {
     List<CampaignInfo> included = new ArrayList<>();
     List<EarlierCampaign> inherited = new ArrayList<>();
-    for (CampaignInfo campaign : ordered) {
+    for (CampaignInfo campaign : listCampaigns()) {
       String campaignId = campaign.campaignId();
-      if (excludedIds.contains(campaignId)
-          && CampaignScopes.listLosingAttempts(trialsById.getOrDefault(campaignId, List.of()))
-              .isEmpty()) {
+      if (excludedIds.contains(campaignId) && !retainedIds.contains(campaignId)) {
         inherited.add(
             new EarlierCampaign(
                 campaignId, /* collected= */ false, /* excluded= */ true, List.of()));

@@ -87,7 +87,7 @@ final class CampaignScopes {
   }
 
   /** Returns the attempts under test that lack an acknowledged write. */
-  static List<AttemptSummary> listLosingAttempts(List<TrialSummary> trials) {
+  private static List<AttemptSummary> listLosingAttempts(List<TrialSummary> trials) {
     return trials.stream()
         .filter(trial -> trial.expectation() == Expectation.ZERO_LOSS)
         .flatMap(trial -> trial.attempts().stream())

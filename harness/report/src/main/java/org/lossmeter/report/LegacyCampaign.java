@@ -60,6 +60,10 @@ record LegacyCampaign(Path directory, JsonNode document) {
         boolean replaceable = trial.pending() && !entry.has("counts");
         if (!replaceable && !matchesAttempt(entry, attempt)) {
           problems.add(attempt.directory() + ENTRY_PROBLEM);
+        } else if (attempt.recordingDigest() != null && !attempt.evidence().legacyFormat()) {
+          problems.add(
+              "%s: the recording is newer than campaign.json's format_version %s"
+                  .formatted(attempt.directory(), document.path("format_version").asInt()));
         }
       }
     }

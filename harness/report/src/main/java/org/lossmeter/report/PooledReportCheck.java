@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.result.AttemptSummary;
@@ -25,6 +26,12 @@ public final class PooledReportCheck {
    */
   public static Verification verifyDirectory(Path directory) throws IOException {
     CampaignResult pool = readPool(directory.resolve(ReportFormat.JSON.getFileName()));
+    // Any build may pool, so no recording confirms this field, and an edit of it must not pass.
+    if (!pool.reportBuildVersion().equals(BuildInfo.getVersion())) {
+      return Verification.ofProblem(
+          "report.json: report_build_version is %s, and this build is %s; verify with that build, or run report again"
+              .formatted(pool.reportBuildVersion(), BuildInfo.getVersion()));
+    }
     List<Map.Entry<TrialSummary, AttemptSummary>> entries =
         pool.trials().stream()
             .flatMap(trial -> trial.attempts().stream().map(attempt -> Map.entry(trial, attempt)))

@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
 
 /**
  * Compares report files with those that verified results give. An absent file claims nothing, and
@@ -34,6 +37,27 @@ final class StoredReports {
         prefix,
         Objects.requireNonNull(result.trial()).buildVersion(),
         () -> HtmlRenderer.renderTrial(trialDirectory, result));
+  }
+
+  /**
+   * Only the build that ran a campaign writes its {@code campaign.json}. Returns the problem if
+   * {@code stored}, whose attempts must be verified, names a build that would leave its reports
+   * unchecked and recorded none of them.
+   */
+  static Optional<String> checkReportBuild(CampaignResult stored) {
+    String reportBuild = stored.reportBuildVersion();
+    List<String> recordedBuilds =
+        TrialSummary.listAttempts(stored.trials()).stream()
+            .filter(attempt -> attempt.recordingDigest() != null)
+            .flatMap(attempt -> Stream.ofNullable(attempt.buildVersion()))
+            .toList();
+    return reportBuild.equals(BuildInfo.getVersion())
+            || recordedBuilds.isEmpty()
+            || recordedBuilds.contains(reportBuild)
+        ? Optional.empty()
+        : Optional.of(
+            "campaign.json: report_build_version is %s, but build %s wrote the recordings"
+                .formatted(reportBuild, recordedBuilds.get(0)));
   }
 
   /**

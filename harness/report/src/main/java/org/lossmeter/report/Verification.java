@@ -140,8 +140,11 @@ public record Verification(
     if (problems.isEmpty() && legacy.isPresent()) {
       problems.addAll(legacy.get().listProblems(campaign));
       corrections.addAll(legacy.get().listCorrections(campaign));
-    } else if (problems.isEmpty() && !StoredReports.isConsistent(campaign)) {
-      problems.add(TOTALS_PROBLEM);
+    } else if (problems.isEmpty()) {
+      StoredReports.checkReportBuild(campaign).ifPresent(problems::add);
+      if (!StoredReports.isConsistent(campaign)) {
+        problems.add(TOTALS_PROBLEM);
+      }
     }
     if (!running) {
       problems.addAll(

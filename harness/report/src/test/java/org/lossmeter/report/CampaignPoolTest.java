@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationResolver;
@@ -179,6 +180,22 @@ class CampaignPoolTest {
 
     assertThat(poolCampaigns(first, second).result().describeProfiles().get(1).describeAnswer())
         .contains("profile safe (variant 1) may have hit the same system", "omit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"semi-sync,2,NOT_YET", "async,1,YES"})
+  void exclusionKeepsACampaignWhoseControlLostWritesOnTheSameSystem(
+      String mode, int expectedCampaignCount, Answer expectedAnswer) throws IOException {
+    second
+        .planTrial("control", Expectation.LOSS, "replication.mode=" + mode)
+        .addAttempts(SyntheticAttempt.LOSS);
+    pool.excludeCampaign("night-2");
+    poolCampaigns(first, second);
+
+    CampaignResult result = pool.buildReport(0.96).result();
+
+    assertThat(result.profiles()).extracting(ProfileAnswer::answer).containsExactly(expectedAnswer);
+    assertThat(result.campaigns()).hasSize(expectedCampaignCount);
   }
 
   @Test

@@ -175,9 +175,9 @@ class CampaignVerdictTest {
       throws IOException {
     campaign
         .addAttempts(CLEAN)
-        .planTrial("control", Expectation.LOSS)
+        .planTrial("control", Expectation.LOSS, "replication.mode=async")
         .addAttempts(CLEAN)
-        .planTrial("control", Expectation.LOSS, "fault.type=replica-lag")
+        .planTrial("control", Expectation.LOSS, "replication.mode=async", "fault.type=replica-lag")
         .addAttempts(controlAttempt);
 
     assertThat(campaign.build().verdict()).isEqualTo(expected);

@@ -17,15 +17,18 @@ import org.lossmeter.result.Expectation;
 
 class StoredReportsTest {
   private static final String FALSE_REPORT = "Yes: zero loss";
+  private static final String OTHER_BUILD = "0.4.0+other";
 
   private SyntheticCampaign campaign;
 
   @BeforeEach
   void writeLosingCampaign(@TempDir Path directory) throws IOException {
-    campaign =
-        new SyntheticCampaign(directory, 1)
-            .planTrial("safe", Expectation.ZERO_LOSS)
-            .addAttempts(SyntheticAttempt.LOSS);
+    campaign = new SyntheticCampaign(directory, 1);
+    writeLoss();
+  }
+
+  private void writeLoss() throws IOException {
+    campaign.planTrial("safe", Expectation.ZERO_LOSS).addAttempts(SyntheticAttempt.LOSS);
     CampaignFiles.writeJson(campaign.directory, campaign.build());
     CampaignFiles.writeReports(campaign.directory, campaign.build());
   }
@@ -72,20 +75,69 @@ class StoredReportsTest {
   }
 
   @Test
-  void anotherBuildMayChangeTheWordingButNoConclusion() throws IOException {
+  void anotherBuildMayChangeTheWordingButNoConclusion(@TempDir Path directory) throws IOException {
+    campaign = new SyntheticCampaign(directory, 2);
+    campaign.buildVersion = OTHER_BUILD;
+    writeLoss();
     Path file = campaign.directory.resolve(CampaignFiles.CAMPAIGN_JSON);
-    String field = "\"report_build_version\": \"";
-    replaceText(file, field + BuildInfo.getVersion(), field + "other");
+    replaceReportBuild(file);
     replaceText(file, "Acknowledged writes were lost", "Writes were lost");
-    assertThat(verifyCampaign()).isEqualTo(new Verification(1, List.of(), List.of(), 5));
+    assertThat(verifyCampaign()).isEqualTo(new Verification(1, List.of(), List.of(), 6));
 
     replaceText(file, "\"answer\": \"no\"", "\"answer\": \"yes\"");
     assertThat(verifyCampaign().problems()).containsExactly(Verification.TOTALS_PROBLEM);
   }
 
+  @Test
+  void editedBuildVersionDoesNotHideAReplacedReport() throws IOException {
+    Files.writeString(campaign.directory.resolve("report.html"), FALSE_REPORT);
+    replaceReportBuild(campaign.directory.resolve(CampaignFiles.CAMPAIGN_JSON));
+
+    assertThat(verifyCampaign().problems())
+        .singleElement()
+        .asString()
+        .contains("report_build_version is " + OTHER_BUILD);
+  }
+
+  @Test
+  void editedFormatVersionDoesNotHideAReplacedReport() throws IOException {
+    Files.writeString(campaign.directory.resolve("report.html"), FALSE_REPORT);
+    replaceText(
+        campaign.directory.resolve(CampaignFiles.CAMPAIGN_JSON),
+        "\"format_version\": " + CampaignResult.FORMAT_VERSION,
+        "\"format_version\": 7");
+
+    assertThat(verifyCampaign().problems())
+        .containsExactly(
+            "trials/attempt-1: the recording is newer than campaign.json's format_version 7");
+  }
+
+  @Test
+  void editedBuildVersionDoesNotHideAReplacedPooledReport() throws IOException {
+    Path summary = writePooledReport();
+    Files.writeString(summary.resolve("report.html"), FALSE_REPORT);
+    replaceReportBuild(summary.resolve("report.json"));
+
+    assertThat(PooledReportCheck.verifyDirectory(summary).problems())
+        .singleElement()
+        .asString()
+        .contains("report_build_version is " + OTHER_BUILD, "run report again");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HTML", "JSON"})
   void editedFileOfAPooledReportFails(ReportFormat format) throws IOException {
+    Path summary = writePooledReport();
+
+    replaceText(summary.resolve(format.getFileName()), "13,500", "0");
+
+    assertThat(PooledReportCheck.verifyDirectory(summary).problems())
+        .singleElement()
+        .asString()
+        .startsWith(format.getFileName());
+  }
+
+  private Path writePooledReport() throws IOException {
     Path summary = Files.createDirectory(campaign.directory.resolveSibling("summary"));
     CampaignPool pool = new CampaignPool(summary);
     pool.addCampaign(campaign.directory, campaign.build());
@@ -94,13 +146,12 @@ class StoredReportsTest {
     }
     assertThat(PooledReportCheck.verifyDirectory(summary))
         .isEqualTo(new Verification(1, List.of(), List.of(), 0));
+    return summary;
+  }
 
-    replaceText(summary.resolve(format.getFileName()), "13,500", "0");
-
-    assertThat(PooledReportCheck.verifyDirectory(summary).problems())
-        .singleElement()
-        .asString()
-        .startsWith(format.getFileName());
+  private static void replaceReportBuild(Path file) throws IOException {
+    String field = "\"report_build_version\": \"";
+    replaceText(file, field + BuildInfo.getVersion(), field + OTHER_BUILD);
   }
 
   private Verification verifyCampaign() throws IOException {

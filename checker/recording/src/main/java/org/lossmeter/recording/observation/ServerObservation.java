@@ -36,6 +36,9 @@ public record ServerObservation(
   /** The setting that names the user's files that could not be read. Absent if there is none. */
   public static final String UNREAD_FILES = "configuration.unread";
 
+  /** The setting that holds the digest of the user's SQL. Absent if there is none. */
+  public static final String SQL_DIGEST = "load_sql_sha256";
+
   private static final String CHANGE_PREFIX = ", but ";
   private static final String STEP_PREFIX = " during step ";
 

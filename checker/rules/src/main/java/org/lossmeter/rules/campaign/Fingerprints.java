@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.ObservedSetup;
@@ -44,7 +45,7 @@ public final class Fingerprints {
   private static final List<String> USER_SERVER_KEYS =
       List.of("/database/configuration", "/database/cluster");
 
-  /** The prefix of the servers' settings that also depend on what the build overrides. */
+  /** The prefix of the servers' settings that summarize the user's files. */
   private static final String CONFIGURATION_PREFIX = "configuration.";
 
   private Fingerprints() {}
@@ -171,8 +172,8 @@ public final class Fingerprints {
     }
     boolean contractsObserved =
         !firstServers.commitContracts().isEmpty() && !secondServers.commitContracts().isEmpty();
-    return mayMatchServers(
-            firstServers, secondServers, first.buildVersion().equals(second.buildVersion()))
+    return mayMatchServers(firstServers, secondServers)
+        && !differInFilesAndWaitCount(first, second)
         && (contractsObserved
             ? firstServers.commitContracts().equals(secondServers.commitContracts())
             : mayMatchClients(first, second));
@@ -205,18 +206,36 @@ public final class Fingerprints {
     return fingerprint.servers() != null && fingerprint.servers().settings().containsKey(name);
   }
 
-  private static boolean mayMatchServers(
-      ServerSummary first, ServerSummary second, boolean sameBuild) {
+  /** A summary of the user's files or SQL changes with any edit, so it separates no systems. */
+  private static boolean mayMatchServers(ServerSummary first, ServerSummary second) {
     Map<String, List<String>> firstValues = listValues(first);
     Map<String, List<String>> secondValues = listValues(second);
     Predicate<String> comparable =
         name ->
-            (sameBuild || !name.startsWith(CONFIGURATION_PREFIX))
+            !name.startsWith(CONFIGURATION_PREFIX)
+                && !name.equals(ServerObservation.SQL_DIGEST)
                 && Stream.of(firstValues, secondValues)
                     .flatMap(values -> values.getOrDefault(name, List.of()).stream())
                     .noneMatch(ServerSummary.UNKNOWN_VALUE::equals);
     return agreeOnSharedKeys(firstValues, secondValues, comparable)
         && agreeOnSharedKeys(getDistributions(first), getDistributions(second), comparable);
+  }
+
+  /**
+   * Files can change the wait count through options that no server reports, such as Patroni's tags.
+   * Their digest includes what a build overrides, so it is comparable only within one build.
+   */
+  private static boolean differInFilesAndWaitCount(Fingerprint first, Fingerprint second) {
+    return first.buildVersion().equals(second.buildVersion())
+        && first.servers() != null
+        && second.servers() != null
+        && !agreeOnSharedKeys(
+            first.servers().settings(),
+            second.servers().settings(),
+            ConfigurationObservation.DIGEST_SETTING::equals)
+        && first.replication() != null
+        && second.replication() != null
+        && first.replication().waitCount() != second.replication().waitCount();
   }
 
   /** Without a commit contract, the replication shows whether the clients waited for replicas. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.lossmeter.common.Lists;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Fingerprint;
@@ -30,14 +29,12 @@ final class MatchingRules {
       List<Fingerprint> fingerprints) {}
 
   private final Variant variant;
-  private final Function<String, TrialPlan> plans;
   private final List<Fingerprint> fingerprints;
   private final List<Suspect> matches;
 
   /** {@code suspects} is what {@link #listSuspects} returns for the whole pool. */
   MatchingRules(Variant variant, List<Suspect> suspects, Function<String, TrialPlan> plans) {
     this.variant = variant;
-    this.plans = plans;
     this.fingerprints =
         variant.trials().stream()
             .map(TrialSummary::settingsDigest)
@@ -78,22 +75,14 @@ final class MatchingRules {
     return suspects;
   }
 
-  /**
-   * A control is meant to lose writes, which may be under a fault that nobody promises to survive.
-   * Its loss therefore blocks only a profile that runs a fault of the same name or steps.
-   */
+  /** A control is meant to lose writes, so only its established losses block. */
   List<ProfileSummary.Reference> listBlockingProfiles() {
-    List<TrialSummary> faults =
-        Lists.groupBy(variant.planned(), TrialSummary::settingsDigest).values().stream()
-            .map(trials -> trials.get(0))
-            .toList();
     return matches.stream()
         .filter(
             suspect ->
                 suspect.trial().expectation() == Expectation.ZERO_LOSS
                     ? rulesOutYes(suspect.attempt())
-                    : AttemptRules.hasMissingAck(suspect.attempt())
-                        && faults.stream().anyMatch(fault -> hasSameFault(fault, suspect.trial())))
+                    : AttemptRules.hasMissingAck(suspect.attempt()))
         .map(
             suspect ->
                 new ProfileSummary.Reference(
@@ -123,14 +112,6 @@ final class MatchingRules {
                     : suspect.trial().fault().equals(key.fault()))
         .map(Suspect::attempt)
         .toList();
-  }
-
-  private boolean hasSameFault(TrialSummary first, TrialSummary second) {
-    return first.fault().equals(second.fault())
-        || plans
-            .apply(first.settingsDigest())
-            .faultIdentity()
-            .equals(plans.apply(second.settingsDigest()).faultIdentity());
   }
 
   private boolean mayMatch(Fingerprint other) {

@@ -71,19 +71,40 @@ class FingerprintTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "own,2,INCONCLUSIVE,NOT_YET",
-    "other,1,INCONCLUSIVE,NOT_YET",
-    "other,2,ZERO_LOSS,YES"
-  })
-  void lossOfAControlOnTheSameSystemBlocksOnlyItsOwnFault(
-      String fault, int step, Verdict expectedVerdict, Answer expectedAnswer) {
+  @CsvSource({"own,2", "other,1", "other,2"})
+  void lossOfAControlOnTheSameSystemBlocksUnderAnyFault(String fault, int step) {
     String template = "{'fault': {'type': '%s', 'steps': [%s]}}";
     pool.fault = "own";
     pool.useSettings(template.formatted(pool.fault, 1)).addCleanTrial().fault = fault;
     pool.useSettings(template.formatted(fault, step));
     pool.addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
-        .assertResult(expectedVerdict, expectedAnswer);
+        .assertResult(INCONCLUSIVE, NOT_YET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "configuration.digest,1,NOT_YET",
+    "configuration.added,1,NOT_YET",
+    "configuration.overridden,1,NOT_YET",
+    "load_sql_sha256,1,NOT_YET",
+    "configuration.digest,0,YES",
+    "sync_binlog,1,YES"
+  })
+  void editedFilesSeparateSystemsOnlyByAnObservedDifference(
+      String editedName, int losingWaitCount, Answer expected) {
+    pool.useSettings(FILES)
+        .addTrial(
+            attempt -> {
+              observeClients(attempt, "reply", 1);
+              attempt.servers = attempt.servers.withSettings(Map.of(editedName, List.of("new")));
+            });
+    addOtherProfile(
+            attempt -> {
+              observeClients(attempt, "reply", losingWaitCount);
+              attempt.servers = attempt.servers.withSettings(Map.of(editedName, List.of("old")));
+              attempt.loseWrites();
+            })
+        .assertResult(LOSS, expected);
   }
 
   @ParameterizedTest

@@ -68,7 +68,7 @@ final class ServerInspection {
     }
     // The trial's settings hold only the name of the user's SQL, so they would pool its versions.
     if (!userSql.equals(UserSql.NONE)) {
-      settings.put("load_sql_sha256", Sha256.computeHex(Json.toBytes(userSql)));
+      settings.put(ServerObservation.SQL_DIGEST, Sha256.computeHex(Json.toBytes(userSql)));
     }
     return server
         .withSettings(settings)
