@@ -33,6 +33,12 @@ controller and the report do not replay the ledger. They therefore name only pri
 | An existing MySQL or MariaDB | The count of `START REPLICA` statements | The GTIDs of other servers. They change while a writable primary applies its backlog or follows a passive peer, and a cluster may have none |
 | Other MySQL, MariaDB and PostgreSQL | The built-in manager's term. Under Patroni the process suffices, because a demotion restarts it | |
 
+Redis's two fields were first used as reported. A master without a backlog clears them when its first replica connects. In one real trial
+on a loaded machine, the workers connected in the 430 ms between the promotion at set-up and that moment, and every poll came later. Their
+origin then matched no poll, and the first primary counted as unobserved. The fields are now ignored while `repl_backlog_active` is 0. Such a
+process has not copied another node, because a synchronization creates the backlog. Ignoring only the offset 1 was rejected: it would miss a
+later promotion of a restarted node, and would hide one that followed a synchronization at offset 0.
+
 ### Stale origins
 
 Real servers are asked once per connection. `OriginCheck` demotes and re-promotes one process while a connection is idle, and then writes on it.
