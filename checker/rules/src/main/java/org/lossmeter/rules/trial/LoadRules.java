@@ -149,7 +149,7 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
   private void checkSamples(LoadInterval untilPromotion) {
     RoundLoad load =
         RoundLoad.of(
-            round.rounds().recording.trial(), facts, round.observed(), round.rounds().hookReports);
+            round.rounds().recording.trial(), facts, round.observed(), round.rounds().loadReports);
     OfferRule offers = new OfferRule(load);
     checkOfferedUntilEffectsEnd(untilPromotion, offers);
     for (StepObservation step : round.observed().steps()) {

@@ -1,5 +1,7 @@
 package org.lossmeter.rules.trial;
 
+import java.util.stream.LongStream;
+import org.lossmeter.common.EventKinds;
 import static org.lossmeter.rules.trial.Intervals.createInterval;
 import static org.lossmeter.rules.trial.Intervals.unite;
 
@@ -166,10 +168,18 @@ final class PrimaryLoad {
         injections.stream().filter(this::isDiskStepOnPrimary).map(this::findElectionTimes));
   }
 
+  /** No role shows an election while the manager reaches only the primary, whose fence waits. */
   private RangeSet findElectionTimes(StepObservation step) {
+    LongStream detections =
+        round.reports().stream()
+            .filter(event -> event.kind().equals(EventKinds.FAILURE_DETECTED))
+            .filter(event -> event.node().equals(getNode()))
+            .mapToLong(event -> event.readNumber(Event.MILLIS, 0));
     long electionMillis =
-        Stream.concat(streamRoles().filter(RoleObservation::electing), streamSuccessors())
-            .mapToLong(RoleObservation::millis)
+        LongStream.concat(
+                detections,
+                Stream.concat(streamRoles().filter(RoleObservation::electing), streamSuccessors())
+                    .mapToLong(RoleObservation::millis))
             .filter(millis -> millis > step.startMillis())
             .min()
             .orElse(endMillis);
@@ -203,7 +213,7 @@ final class PrimaryLoad {
   private RangeSet findHookReports() {
     RangeSet gaps = createInterval(0, endMillis).subtract(arrivals);
     return unite(
-        round.hookReports().stream()
+        round.reports().stream()
             .filter(this::isReportOnPrimary)
             .map(event -> event.readNumber(Event.MILLIS, 0))
             .flatMap(

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.common.EventKinds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,8 @@ import org.lossmeter.recording.observation.StepObservation;
 /**
  * What the rules for the load know of a round that has an injection.
  *
- * @param hookReports the events in which a hook of this round printed that its fault is applied
+ * @param reports the events in which a hook of this round printed that its fault is applied, or
+ *     the built-in manager detected a failure
  * @param routed whether the load passes a router or {@code database.endpoint}
  * @param builtinManager whether the failover tool is lossmeter's own, which stops no server
  * @param synchronous whether the commits of some node may wait for a replica
@@ -29,32 +31,32 @@ public record RoundLoad(
     TrialFacts facts,
     RoundObservation observed,
     LoadTimeline timeline,
-    List<Event> hookReports,
+    List<Event> reports,
     boolean routed,
     boolean builtinManager,
     boolean synchronous) {
   /** An agent's clock is aligned with the controller's to within a round trip. */
   private static final long CLOCK_TOLERANCE_MILLIS = 100;
 
-  /** Selects the reports of hooks from a trial's {@code events}. */
-  public static Timeline<Event> indexHookReports(List<Event> events) {
+  /** Selects the reports of hooks and of the built-in manager from a trial's {@code events}. */
+  public static Timeline<Event> indexReports(List<Event> events) {
     ToLongFunction<Event> toMillis = event -> event.readNumber(Event.MILLIS, 0);
     Timeline<Event> reports = new Timeline<>(toMillis);
     events.stream()
-        .filter(event -> event.kind().equals(HookReport.EVENT_KIND))
+        .filter(event -> List.of(HookReport.EVENT_KIND, EventKinds.FAILURE_DETECTED).contains(event.kind()))
         .sorted(Comparator.comparingLong(toMillis))
         .forEach(reports::add);
     return reports;
   }
 
   public static RoundLoad of(
-      TrialRecord trial, TrialFacts facts, RoundObservation observed, Timeline<Event> hookReports) {
+      TrialRecord trial, TrialFacts facts, RoundObservation observed, Timeline<Event> reports) {
     long startMillis = observed.findFirstInjection().orElseThrow().startMillis();
     return new RoundLoad(
         facts,
         observed,
         new LoadTimeline(observed.samples()),
-        hookReports.listBetween(
+        reports.listBetween(
             startMillis - CLOCK_TOLERANCE_MILLIS, observed.samples().endMillis()),
         trial.settings().at("/database").hasNonNull("endpoint")
             || !facts.topology().listProcesses(ProcessKind.ROUTER).isEmpty(),

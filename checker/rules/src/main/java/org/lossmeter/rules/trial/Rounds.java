@@ -67,7 +67,7 @@ public final class Rounds {
   final List<Read> reads = new ArrayList<>();
   final Disappearances disappearances;
   final List<Event> agentPauses;
-  final Timeline<Event> hookReports;
+  final Timeline<Event> loadReports;
 
   final RoundOrigins origins;
 
@@ -83,7 +83,7 @@ public final class Rounds {
     history = new RoleHistory(recorded.roles());
     observations = TrailingRound.appendRound(recorded, history);
     markers = recording.indexMarkers();
-    hookReports = RoundLoad.indexHookReports(recording.events());
+    loadReports = RoundLoad.indexReports(recording.events());
     agentPauses =
         recording.events().stream()
             .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))

@@ -241,7 +241,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     Observations observed = getObservations();
     TrialFacts facts = TrialFacts.of(trial, observed, new RoleHistory(observed.roles()));
     return RoundLoad.of(
-        trial, facts, observed.getRound(1), RoundLoad.indexHookReports(stagedEvents));
+        trial, facts, observed.getRound(1), RoundLoad.indexReports(stagedEvents));
   }
 
   /** Runs the attempt, and returns whether load was missing at its reference step. */
