@@ -33,7 +33,7 @@ final class CaptureCommand implements Callable<Integer> {
       names = "--type",
       paramLabel = "TYPE",
       required = true,
-      description = "mysql, mariadb, postgresql, redis or valkey.")
+      description = "The database.type of the cluster.")
   String type;
 
   @Option(
@@ -54,13 +54,13 @@ final class CaptureCommand implements Callable<Integer> {
   @Option(
       names = "--failover-tool",
       paramLabel = "ADDRESS",
-      description = "The URL of any Patroni member's REST API, or the HOST:PORT of any Sentinel.")
+      description = "The URL or HOST:PORT at which any member of the failover tool answers queries.")
   @Nullable String toolAddress;
 
   @Option(
       names = "--failover-tool-password-file",
       paramLabel = "FILE",
-      description = "The Sentinel's password, if it has one.")
+      description = "The failover tool's password, if it has one.")
   @Nullable Path toolPasswordFile;
 
   @Override

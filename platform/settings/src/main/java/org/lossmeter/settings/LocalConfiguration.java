@@ -167,9 +167,9 @@ public record LocalConfiguration(
         .filter(entry -> !entry.asText().equals("none"))
         .map(
             entry -> {
-              if (!entry.asText().matches("(.*/)?(postgresql\\.auto\\.conf|mysqld-auto\\.cnf)")) {
+              if (!entry.asText().matches("(.*/)?\\w+[.-]auto\\.co?nf")) {
                 throw entry.createError(
-                    "must be none, or a copy that is named postgresql.auto.conf or mysqld-auto.cnf");
+                    "must be none, or a copy of the server's file of persisted settings under its own name");
               }
               return resolvePath(file, entry);
             })

@@ -12,7 +12,17 @@ import org.lossmeter.settings.TrialSettings;
 record MissingInputs(
     TrialSettings settings, LocalConfiguration machine, List<NodeConfiguration> nodes) {
   List<MissingInput> listInputs() {
-    return nodes.stream().flatMap(this::streamInputs).distinct().toList();
+    return Stream.concat(nodes.stream().flatMap(this::streamInputs), checkPatroniFile().stream()).distinct().toList();
+  }
+
+  /** Without its file, Patroni runs the mode of {@code replication.*}, whose default is safe. */
+  private Optional<MissingInput> checkPatroniFile() {
+    return settings.database().configuration() != null
+            && PatroniTool.isSelected(settings)
+            && nodes.get(0).user.patroni() == null
+        ? Optional.of(
+            new MissingInput("failover_tool", "The files do not show Patroni's synchronous mode."))
+        : Optional.empty();
   }
 
   private Stream<MissingInput> streamInputs(NodeConfiguration node) {

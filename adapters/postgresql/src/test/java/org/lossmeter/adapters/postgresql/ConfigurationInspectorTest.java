@@ -431,6 +431,15 @@ class ConfigurationInspectorTest {
     assertThat(listMissingInputs(files + ", standby_names: [pg2, pg3]")).isEmpty();
   }
 
+  @Test
+  void serverFilesWithoutThoseOfPatroniLeaveItsModeOpen() throws IOException {
+    Files.writeString(directory.resolve("a.conf"), "work_mem = 8MB");
+
+    assertThat(inspectConfiguration("server: a.conf, persisted_settings: none", "patroni").missingInputs())
+        .map(MissingInput::setting)
+        .containsExactly("failover_tool");
+  }
+
   private List<String> listMissingInputs(String files) throws IOException {
     return inspectConfiguration(files, "builtin").missingInputs().stream()
         .map(MissingInput::setting)
