@@ -54,7 +54,8 @@ final class CaptureCommand implements Callable<Integer> {
   @Option(
       names = "--failover-tool",
       paramLabel = "ADDRESS",
-      description = "The URL or HOST:PORT at which any member of the failover tool answers queries.")
+      description =
+          "The URL or HOST:PORT at which any member of the failover tool answers queries.")
   @Nullable String toolAddress;
 
   @Option(

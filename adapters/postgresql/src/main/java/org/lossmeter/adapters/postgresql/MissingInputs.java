@@ -12,7 +12,9 @@ import org.lossmeter.settings.TrialSettings;
 record MissingInputs(
     TrialSettings settings, LocalConfiguration machine, List<NodeConfiguration> nodes) {
   List<MissingInput> listInputs() {
-    return Stream.concat(nodes.stream().flatMap(this::streamInputs), checkPatroniFile().stream()).distinct().toList();
+    return Stream.concat(nodes.stream().flatMap(this::streamInputs), checkPatroniFile().stream())
+        .distinct()
+        .toList();
   }
 
   /** Without its file, Patroni runs the mode of {@code replication.*}, whose default is safe. */

@@ -435,7 +435,9 @@ class ConfigurationInspectorTest {
   void serverFilesWithoutThoseOfPatroniLeaveItsModeOpen() throws IOException {
     Files.writeString(directory.resolve("a.conf"), "work_mem = 8MB");
 
-    assertThat(inspectConfiguration("server: a.conf, persisted_settings: none", "patroni").missingInputs())
+    assertThat(
+            inspectConfiguration("server: a.conf, persisted_settings: none", "patroni")
+                .missingInputs())
         .map(MissingInput::setting)
         .containsExactly("failover_tool");
   }

@@ -1,7 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import java.util.stream.LongStream;
-import org.lossmeter.common.EventKinds;
 import static org.lossmeter.rules.trial.Intervals.createInterval;
 import static org.lossmeter.rules.trial.Intervals.unite;
 
@@ -11,8 +9,10 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.common.fact.HookReport;

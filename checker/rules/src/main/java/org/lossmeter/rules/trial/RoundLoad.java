@@ -1,6 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.common.EventKinds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Timeline;
 import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.common.fact.ProcessKind;
@@ -21,8 +21,8 @@ import org.lossmeter.recording.observation.StepObservation;
 /**
  * What the rules for the load know of a round that has an injection.
  *
- * @param reports the events in which a hook of this round printed that its fault is applied, or
- *     the built-in manager detected a failure
+ * @param reports the events in which a hook of this round printed that its fault is applied, or the
+ *     built-in manager detected a failure
  * @param routed whether the load passes a router or {@code database.endpoint}
  * @param builtinManager whether the failover tool is lossmeter's own, which stops no server
  * @param synchronous whether the commits of some node may wait for a replica
@@ -43,7 +43,9 @@ public record RoundLoad(
     ToLongFunction<Event> toMillis = event -> event.readNumber(Event.MILLIS, 0);
     Timeline<Event> reports = new Timeline<>(toMillis);
     events.stream()
-        .filter(event -> List.of(HookReport.EVENT_KIND, EventKinds.FAILURE_DETECTED).contains(event.kind()))
+        .filter(
+            event ->
+                List.of(HookReport.EVENT_KIND, EventKinds.FAILURE_DETECTED).contains(event.kind()))
         .sorted(Comparator.comparingLong(toMillis))
         .forEach(reports::add);
     return reports;
@@ -56,8 +58,7 @@ public record RoundLoad(
         facts,
         observed,
         new LoadTimeline(observed.samples()),
-        reports.listBetween(
-            startMillis - CLOCK_TOLERANCE_MILLIS, observed.samples().endMillis()),
+        reports.listBetween(startMillis - CLOCK_TOLERANCE_MILLIS, observed.samples().endMillis()),
         trial.settings().at("/database").hasNonNull("endpoint")
             || !facts.topology().listProcesses(ProcessKind.ROUTER).isEmpty(),
         trial.settings().at("/failover/manager").asText("builtin").equals("builtin"),

@@ -240,8 +240,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     TrialRecord trial = runToRecording();
     Observations observed = getObservations();
     TrialFacts facts = TrialFacts.of(trial, observed, new RoleHistory(observed.roles()));
-    return RoundLoad.of(
-        trial, facts, observed.getRound(1), RoundLoad.indexReports(stagedEvents));
+    return RoundLoad.of(trial, facts, observed.getRound(1), RoundLoad.indexReports(stagedEvents));
   }
 
   /** Runs the attempt, and returns whether load was missing at its reference step. */

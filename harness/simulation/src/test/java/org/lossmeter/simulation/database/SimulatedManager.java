@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.common.EventKinds;
@@ -32,10 +33,16 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
   private SimulatedProcess process;
   private CompletableFuture<Void> nextPromotion;
   private long nextCallId;
+  private BiConsumer<String, Map<String, String>> detectionListener = (node, details) -> {};
 
   SimulatedManager(SimulatedCluster<?> cluster) {
     this.cluster = cluster;
     this.network = cluster.getNetwork();
+  }
+
+  /** {@code listener} gets the node and details of each event {@code failure_detected}. */
+  public void setDetectionListener(BiConsumer<String, Map<String, String>> listener) {
+    detectionListener = listener;
   }
 
   /** Replaces the running process, if any, with one that has no state. */
@@ -94,6 +101,8 @@ public final class SimulatedManager implements FailoverStateMachine.Output {
     if (kind.equals(EventKinds.PROMOTION)) {
       nextPromotion.complete(null);
       nextPromotion = new CompletableFuture<>();
+    } else if (kind.equals(EventKinds.FAILURE_DETECTED)) {
+      detectionListener.accept(node, details);
     }
   }
 

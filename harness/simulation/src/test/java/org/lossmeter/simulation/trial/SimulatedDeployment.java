@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.TrialController;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ControllerPorts;
@@ -16,6 +18,7 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.database.SimulatedCluster;
+import org.lossmeter.simulation.database.SimulatedManager;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.SimulatedProcess;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -105,7 +108,16 @@ final class SimulatedDeployment {
     return switch (process.role()) {
       case CONTROLLER -> launchController(plan);
       case DATABASE -> environment.cluster().getNode(process.name()).startProcess();
-      case FAILOVER_MANAGER -> environment.cluster().getManager().startProcess();
+      case FAILOVER_MANAGER -> {
+        SimulatedManager manager = environment.cluster().getManager();
+        SimulatedAgent agent = environment.getMachine(process.name()).getAgent();
+        manager.setDetectionListener(
+            (node, details) ->
+                agent.appendEvent(
+                    new Event(process.name(), EventKinds.FAILURE_DETECTED, node, details)
+                        .withMillis(simulator.getNowMillis())));
+        yield manager.startProcess();
+      }
       case LEDGER -> new SimulatedProcess(simulator, 0);
       case WORKER -> {
         SimulatedWorker worker = new SimulatedWorker(environment, process, incarnation);
