@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
 
 class RoundScheduleTest {
   @ParameterizedTest
@@ -37,19 +38,32 @@ class RoundScheduleTest {
   @CsvSource({"2, 6560, 520", "30, 13900, 437", "1000, 267000, 22"})
   void acceptedRoundsFitIntoTheLedger(
       int workerCount, long measuredRoundBytes, long expectedCount) {
-    List<String> steps =
-        new ArrayList<>(Collections.nCopies(7, "{action: link-stall, target: primary}"));
-    steps.add("{name: fault, action: power-cut, target: primary}");
-    RoundSchedule schedule =
-        new RoundSchedule(
-            loadOverrides(
-                "load.clients=1000",
-                "load.workers=" + workerCount,
-                "fault.steps=" + steps,
-                "fault.count=20"));
+    RoundSchedule schedule = createScheduleOfEightSteps(workerCount);
 
     assertThat(schedule.estimateMaxCount() * measuredRoundBytes).isLessThanOrEqualTo(7L << 20);
     assertThat(schedule.estimateMaxCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void thousandWorkersFitIntoATrialOf120Rounds() {
+    long maxCount = createScheduleOfEightSteps(1_000).estimateMaxCount();
+
+    KnownIssue.expectFailure(
+        "samples-limit-rounds",
+        "greater than or equal to: 120",
+        () -> assertThat(maxCount).isGreaterThanOrEqualTo(120));
+  }
+
+  private static RoundSchedule createScheduleOfEightSteps(int workerCount) {
+    List<String> steps =
+        new ArrayList<>(Collections.nCopies(7, "{action: link-stall, target: primary}"));
+    steps.add("{name: fault, action: power-cut, target: primary}");
+    return new RoundSchedule(
+        loadOverrides(
+            "load.clients=1000",
+            "load.workers=" + workerCount,
+            "fault.steps=" + steps,
+            "fault.count=20"));
   }
 
   @Test

@@ -386,7 +386,10 @@ class AnswerRulesTest {
     campaign
         .addTrial("control", Expectation.LOSS, List.of(Attempt::loseWrites))
         .assertResult(INCONCLUSIVE, NOT_YET);
+    campaign.settingsDigest = null;
+    campaign.addCleanTrial().assertResult(INCONCLUSIVE, NOT_YET);
     campaign
+        .useSettings(UNSAFE)
         .addTrial("unstarted", Expectation.LOSS, List.of(Attempt::loseWrites))
         .assertResult(INCONCLUSIVE, YES);
   }

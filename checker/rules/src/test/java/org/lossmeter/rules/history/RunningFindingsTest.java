@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
@@ -73,6 +74,20 @@ class RunningFindingsTest {
     addRounds(3, 0);
 
     assertSameBoundsAsWholeHistory(2);
+  }
+
+  @Test
+  void writeThatReturnsMuchLaterIsAnAnomalyOfItsRound() {
+    addSegment(history.closeRound(2));
+    addRounds(5, 0);
+    addSegment(history.closeRound(new IdentitySet(), SyntheticHistory.createRange(499, 500)));
+
+    assertThat(segments.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
+    List<Reason> reasons = running.listFindings().get(0).reasons();
+    KnownIssue.expectFailure(
+        "late-anomaly-not-shown",
+        "[ANOMALY]",
+        () -> assertThat(reasons).contains(Reason.ANOMALY));
   }
 
   @Test

@@ -322,6 +322,16 @@ class EvidenceRulesTest {
     assertThat(findReasons().keySet()).isEqualTo(expected ? Set.of(Reason.UNDER_LOAD) : Set.of());
   }
 
+  /** 300 ms of the load before the lag step are dropped, and 250 ms of that before the fault. */
+  @ParameterizedTest
+  @CsvSource({"apply-stall, false", "link-stall, true"})
+  void droppedLoadMattersOnlyAtAStepThatCanCauseTheFailover(String action, boolean expected) {
+    addEarlierStep(action, List.of(OTHER), "signal");
+    samples.setState(4_800, 5_700, State.DROPPED);
+
+    assertThat(findReasons().containsKey(Reason.UNDER_LOAD)).isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({"9700, 1000, false", "9699, 0, true", "10000, 1001, true"})
   void harnessMustOfferTheLoadUntilTheEffectsEnd(

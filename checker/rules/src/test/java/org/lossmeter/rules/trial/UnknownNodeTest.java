@@ -5,10 +5,14 @@ import static org.lossmeter.recording.Outcome.ACKNOWLEDGED;
 import static org.lossmeter.recording.Outcomes.UNKNOWN_NODE;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -16,6 +20,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.Verdict;
 
 /** The fault is at 3,000 ms, and the first promotion at 4,000 ms. */
 class UnknownNodeTest {
@@ -46,18 +51,41 @@ class UnknownNodeTest {
   @CsvSource({"signal, true, true", "link-stall, false, true", "signal, false, false"})
   void ackMayBelongToASilentNodeThatMayHaveRun(String action, boolean restarted, boolean unread) {
     builder.faultAction = action;
-    builder.processIdentity = "restarted";
-    builder.injectFault();
-    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals("database-1"));
-    builder.roles.add(
-        new RoleObservation(3_100, "database-1", NodeRole.UNREACHABLE, 0, "", null, false));
-    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
+    injectFaultAndSilenceFirstNode();
     if (restarted) {
       builder.addStep("restart", "database-1", 3_200);
     }
     addUnknownAck();
 
     assertThat(builder.reconcile().reasons().contains(Reason.UNREAD_PRIMARY)).isEqualTo(unread);
+    assertThat(builder.reconcile().verdict())
+        .isEqualTo(unread ? Verdict.INCONCLUSIVE : Verdict.ZERO_LOSS);
+  }
+
+  /** No observed primary exists at 3,400 ms, so a supervisor may have restarted database-1. */
+  @Test
+  void ackAfterAnExitNeedsAnObservedPrimary() {
+    injectFaultAndSilenceFirstNode();
+    addUnknownAck();
+    for (String kind : List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)) {
+      builder.events.add(new Event("worker-1", kind, UNKNOWN_NODE, Map.of()).withMillis(3_400));
+    }
+
+    Verdict verdict = builder.reconcile().verdict();
+
+    KnownIssue.expectFailure(
+        "unknown-ack-after-exit",
+        "but was: ZERO_LOSS",
+        () -> assertThat(verdict).isEqualTo(Verdict.INCONCLUSIVE));
+  }
+
+  private void injectFaultAndSilenceFirstNode() {
+    builder.processIdentity = "restarted";
+    builder.injectFault();
+    builder.roles.removeIf(role -> role.millis() == 4_000 && role.node().equals("database-1"));
+    builder.roles.add(
+        new RoleObservation(3_100, "database-1", NodeRole.UNREACHABLE, 0, "", null, false));
+    builder.roles.sort(Comparator.comparingLong(RoleObservation::millis));
   }
 
   private IdentitySet addUnknownAck() {

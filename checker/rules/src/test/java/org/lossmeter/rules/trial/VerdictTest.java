@@ -92,6 +92,18 @@ class VerdictTest {
     assertThat(result.lossBounds()).isEqualTo(LossBounds.ZERO);
   }
 
+  @Test
+  void missedFaultIsInconclusiveUnlessOneWriteIsLost() {
+    rounds.effectCount = 0;
+    rounds.injectFault();
+    IdentitySet lost = rounds.sendWrites(0, 1, Outcome.ACKNOWLEDGED);
+    assertThat(rounds.reconcile().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+
+    TrialResult withLoss = rounds.reconcile(lost);
+    assertThat(withLoss.verdict()).isEqualTo(Verdict.LOSS);
+    assertThat(withLoss.reasons()).containsExactly(Reason.FAULT_MISSED);
+  }
+
   @ParameterizedTest
   @MethodSource("listInconclusiveDefects")
   void isInconclusiveUnlessOneWriteIsLost(RoundDefect defect) {

@@ -2,6 +2,7 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.fact.HookReport;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.history.ProbeReply;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.AdmissionRule;
 import org.lossmeter.rules.trial.RoundLoad;
 
@@ -116,6 +119,41 @@ class ExternalWindowTest {
       })
   void commitThatWaitsForStoppedReplicasShowsLoadAtALaterStep(
       String action, long waitMillis, ProbeReply laterReply, boolean expectedIdle) {
+    RoundLoad load = runWithStoppedReplicas(action, waitMillis, laterReply, 26_250);
+    AdmissionRule rule = new AdmissionRule(load);
+
+    assertThat(rule.findSilence(load.observed().steps().get(2)).isPresent())
+        .isEqualTo(expectedIdle);
+    assertThat(rule.findSilence(load.observed().steps().get(0)).isPresent())
+        .as("load is missing after the first hook")
+        .isEqualTo(expectedIdle || waitMillis > 20_000);
+  }
+
+  /** The first hook stops the replicas at 20 s, and the primary dies at 25.25 s, before the kill. */
+  @ParameterizedTest
+  @CsvSource({
+    "20000, ADMITTED, false",
+    "21000, ADMITTED, true",
+    "20000, ERROR, true",
+    "20000, SILENT, true"
+  })
+  void commitThatWaitsForStoppedReplicasShowsLoadUntilThePrimaryDies(
+      long waitMillis, ProbeReply laterReply, boolean expectedIdle) {
+    for (String action : List.of("external, hook: kill", "signal, signal: kill")) {
+      RoundLoad load = runWithStoppedReplicas(action, waitMillis, laterReply, 25_250);
+      AdmissionRule rule = new AdmissionRule(load);
+
+      assertThat(
+              load.observed().steps().stream()
+                  .filter(StepObservation::mayCauseElection)
+                  .anyMatch(step -> rule.findSilence(step).isPresent()))
+          .as(action)
+          .isEqualTo(expectedIdle);
+    }
+  }
+
+  private static RoundLoad runWithStoppedReplicas(
+      String action, long waitMillis, ProbeReply laterReply, long killMillis) {
     FakeTrial trial =
         new FakeTrial(
             "fault.steps=[{action: external, hook: stop, target: replicas}, {action: wait, duration: 15s}, {name: fault, action: %s, target: primary}]"
@@ -126,16 +164,9 @@ class ExternalWindowTest {
     trial.runAt(20_000, () -> trial.worker.capacity = 0);
     scheduleEffect(trial, waitMillis, Effect.WAITING_COMMITS);
     trial.runAt(24_000, () -> trial.worker.probeReply = laterReply);
-    scheduleEffect(trial, 26_250, Effect.KILL);
+    scheduleEffect(trial, killMillis, Effect.KILL);
     trial.electAt(28_500, "database-2", 2);
-    RoundLoad load = trial.runLoad();
-    AdmissionRule rule = new AdmissionRule(load);
-
-    assertThat(rule.findSilence(load.observed().steps().get(2)).isPresent())
-        .isEqualTo(expectedIdle);
-    assertThat(rule.findSilence(load.observed().steps().get(0)).isPresent())
-        .as("load is missing after the first hook")
-        .isEqualTo(expectedIdle || waitMillis > 20_000);
+    return trial.runLoad();
   }
 
   /** Redis's FAILOVER pauses the writes from the hook at 25 s until its target has caught up. */
@@ -163,9 +194,24 @@ class ExternalWindowTest {
     "postgresql, load.on_timeout=close",
     "redis, seed=1"
   })
-  void waitBeyondTheClientsTimeoutShowsLoadOnlyWithAdmittedProbes(String type, String override) {
+  void waitBeyondTheClientsTimeoutShowsNoLoadWithSilentProbes(String type, String override) {
     assertThat(isIdleAfterALongWait(type, override, ProbeReply.SILENT)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"postgresql, load.on_timeout=close", "redis, seed=1"})
+  void waitBeyondTheClientsTimeoutShowsLoadIfTheyDoNotCancel(String type, String override) {
     assertThat(isIdleAfterALongWait(type, override, ProbeReply.ADMITTED)).isFalse();
+  }
+
+  /** A cancel acknowledges a waiting commit, so a longer wait shows that none arrived. */
+  @ParameterizedTest
+  @CsvSource({"seed=1", "load.on_timeout=cancel"})
+  void waitBeyondTheClientsTimeoutShowsNoLoadIfTheyCancel(String override) {
+    boolean idle = isIdleAfterALongWait("postgresql", override, ProbeReply.ADMITTED);
+
+    KnownIssue.expectFailure(
+        "lost-cancel-counts-as-load", "to be true but was false", () -> assertThat(idle).isTrue());
   }
 
   private static boolean isIdleAfterALongWait(String type, String override, ProbeReply reply) {

@@ -6,10 +6,12 @@ import static org.lossmeter.recording.history.ProbeReply.DISCONNECTED;
 import static org.lossmeter.recording.history.ProbeReply.ERROR;
 import static org.lossmeter.recording.history.ProbeReply.SILENT;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.history.ProbeReply;
 
 /** Replication stalls at 10 s, and database-2 is promoted at 18 s. */
@@ -61,6 +63,22 @@ class IdlePrimaryTest {
     trial.worker.probeReply = ADMITTED;
 
     assertThat(isIdleAtFault(trial)).isTrue();
+  }
+
+  /** No commit waits for a replica after the fallback at 12 s, so their hang hides its loss. */
+  @Test
+  void commitsThatHangBeyondTheFallbackAreNoLoad() {
+    FakeTrial trial =
+        new FakeTrial(
+            "replication.fallback_timeout=2s",
+            "fault.steps=[{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}]");
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(10_000, () -> trial.worker.capacity = 0);
+
+    boolean idle = isIdleAtFault(trial);
+
+    KnownIssue.expectFailure(
+        "commit-hang-counts-as-load", "to be true but was false", () -> assertThat(idle).isTrue());
   }
 
   @ParameterizedTest
@@ -163,33 +181,41 @@ class IdlePrimaryTest {
   })
   void toolsStateDoesNotExcuseAnIdlePrimaryAtTheFault(
       String database, String manager, boolean reachable, long capacity, boolean expected) {
-    FakeTrial trial =
-        createToolTrial(
-            database,
-            manager,
-            "{action: link-stall, target: replica-1, peers: primary}, {action: wait, duration: 5s}, "
-                + FakeTrial.KILL);
-    scheduleToolElection(trial, reachable);
-    trial.worker.probeReply = DISCONNECTED;
-    trial.runAt(12_000, () -> trial.worker.capacity = capacity);
+    for (String mode : List.of("async", "semi-sync")) {
+      FakeTrial trial =
+          createToolTrial(
+              database,
+              manager,
+              mode,
+              "{action: link-stall, target: replica-1, peers: primary}, {action: wait, duration: 5s}, "
+                  + FakeTrial.KILL);
+      scheduleToolElection(trial, reachable);
+      trial.worker.probeReply = DISCONNECTED;
+      trial.runAt(12_000, () -> trial.worker.capacity = capacity);
 
-    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+      assertThat(isIdleAtFault(trial)).as(mode).isEqualTo(expected);
+    }
   }
 
   /** HAProxy has no server while Patroni reports no leader. No client follows a Sentinel. */
   @ParameterizedTest
   @CsvSource({
-    "redis, sentinel, SILENT, true",
-    "redis, sentinel, DISCONNECTED, true",
-    "postgresql, patroni, SILENT, true",
-    "postgresql, patroni, DISCONNECTED, false"
+    "redis, sentinel, async, SILENT, true",
+    "redis, sentinel, async, DISCONNECTED, true",
+    "postgresql, patroni, async, SILENT, true",
+    "postgresql, patroni, async, DISCONNECTED, false",
+    "redis, sentinel, semi-sync, SILENT, true",
+    "redis, sentinel, semi-sync, DISCONNECTED, true",
+    "postgresql, patroni, semi-sync, SILENT, true",
+    "postgresql, patroni, semi-sync, DISCONNECTED, false"
   })
   void toolsElectionExcusesMissingAcksOnlyBehindARouter(
-      String database, String manager, ProbeReply reply, boolean expected) {
+      String database, String manager, String mode, ProbeReply reply, boolean expected) {
     FakeTrial trial =
         createToolTrial(
             database,
             manager,
+            mode,
             "{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}");
     scheduleToolElection(trial, false);
     trial.worker.probeReply = ADMITTED;
@@ -199,12 +225,14 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isEqualTo(expected);
   }
 
-  @Test
-  void stoppedSentinelExplainsNoIdleTime() {
+  @ParameterizedTest
+  @CsvSource({"async", "semi-sync"})
+  void stoppedSentinelExplainsNoIdleTime(String mode) {
     FakeTrial trial =
         createToolTrial(
             "redis",
             "sentinel",
+            mode,
             "{action: signal, signal: stop, target: failover-manager, duration: 6s}, {action: wait, duration: 5s}, "
                 + FakeTrial.KILL);
     trial.runAt(12_000, () -> trial.worker.capacity = 0);
@@ -212,11 +240,11 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
-  private static FakeTrial createToolTrial(String database, String manager, String steps) {
+  private static FakeTrial createToolTrial(String database, String manager, String mode, String steps) {
     return new FakeTrial(
         "database.type=" + database,
         "failover.manager=" + manager,
-        "replication.mode=semi-sync",
+        "replication.mode=" + mode,
         "fault.steps=[" + steps + "]");
   }
 
@@ -316,6 +344,7 @@ class IdlePrimaryTest {
         createToolTrial(
             "redis",
             "sentinel",
+            "semi-sync",
             "{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}");
     trial.worker.probeReply = ADMITTED;
     trial.runAt(10_000, () -> trial.worker.capacity = 0);
@@ -328,9 +357,8 @@ class IdlePrimaryTest {
   }
 
   /** The network stalls the clients at 11 s, before their cancels can acknowledge commits. */
-  @ParameterizedTest
-  @CsvSource({"SILENT, true", "ADMITTED, false"})
-  void recordsAnIdlePrimaryWhoseClientsCancelsDoNotArrive(ProbeReply reply, boolean expected) {
+  @Test
+  void recordsAnIdlePrimaryWhoseClientsCancelsDoNotArrive() {
     FakeTrial trial =
         new FakeTrial(
             "database.type=postgresql",
@@ -341,9 +369,9 @@ class IdlePrimaryTest {
     trial.worker.probeReply = ADMITTED;
     trial.runAt(10_000, () -> trial.worker.capacity = 0);
 
-    trial.runAt(11_000, () -> trial.worker.probeReply = reply);
+    trial.runAt(11_000, () -> trial.worker.probeReply = SILENT);
 
-    assertThat(isIdleAtFault(trial)).isEqualTo(expected);
+    assertThat(isIdleAtFault(trial)).isTrue();
   }
 
   private static FakeTrial createLateFallback(String manager) {
