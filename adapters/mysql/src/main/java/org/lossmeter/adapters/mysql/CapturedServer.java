@@ -95,10 +95,13 @@ record CapturedServer(
         address, variables.getText("version"), lines, List.of(), omitted);
   }
 
-  /** A default of a durability setting must override the user's files too. */
+  /**
+   * A default of a durability setting must override the user's files too. The storage engine always
+   * has the origin of a default.
+   */
   private boolean isCaptured(String name) {
     boolean changed = !DEFAULT_ORIGIN.matcher(origins.getText(name)).matches();
-    return (changed || ServerVariables.affectsDurability(name))
+    return (changed || ServerVariables.affectsDurability(name) || name.equals("default_storage_engine"))
         && !name.equals("log_bin")
         && !STATE_NAME.matcher(name).matches()
         && !(name.equals("innodb_flush_method") && variables.getText(name).isEmpty());

@@ -142,6 +142,9 @@ public final class MysqlCapturer implements ClusterCapturer {
             "%s does not replicate directly from the primary %s"
                 .formatted(server.address(), primary.address()));
       }
+      if (channel.getText("replica_sql_running").equals("No")) {
+        problems.add(server.address() + " does not apply what it receives");
+      }
       if (channel.getCount("sql_delay") > 0) {
         problems.add(server.address() + " is a delayed replica");
       }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -71,6 +72,34 @@ class MysqlCaptureTest {
     ConfigurationInspection inspection = inspectConfiguration(file, type);
     assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.SEMI_SYNC);
     assertThat(inspection.missingInputs()).isEmpty();
+
+    MysqlStatements.executeStatements(cluster, NODE_3, "STOP REPLICA SQL_THREAD");
+    assertThat(takeCapture().unsupported()).singleElement().asString().contains("does not apply");
+  }
+
+  /** The servers report the origin of these variables as the default, whatever the file says. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void storageEngineIsCapturedWithoutAnOrigin(String type) throws IOException {
+    CapturedServer server =
+        new CapturedServer(
+            "db1:3306",
+            type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor(),
+            ServerVariables.normalizeNames(
+                Map.of(
+                    "version", "8.4.0",
+                    "log_bin", "ON",
+                    "default_storage_engine", "MyISAM",
+                    type.equals("mysql") ? "rpl_semi_sync_source_enabled" : "rpl_semi_sync_master_enabled", "ON")),
+            ServerVariables.normalizeNames(Map.of("default_storage_engine", "COMPILED")),
+            ServerVariables.normalizeNames(Map.of()),
+            List.of(),
+            Map.of());
+    Files.write(directory.resolve("my.cnf"), server.describeNode().server());
+    Path file = writeConfiguration(directory, "server: my.cnf");
+
+    assertThatThrownBy(() -> inspectConfiguration(file, type))
+        .hasMessageContainingAll("MyISAM", "measures only InnoDB");
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.lossmeter.recording.observation.CommitOverride;
 /**
  * What one running server reports to an account with {@code pg_monitor}.
  *
+ * @param streaming whether its WAL receiver is connected
  * @param parameters the server's own values, apart from unchanged defaults. They may hold secrets
  * @param senders the rows of {@code pg_stat_replication}
  * @param inactiveSlots the names of the slots whose consumer is not connected
@@ -24,6 +25,7 @@ record CapturedServer(
     String address,
     String version,
     boolean primary,
+    boolean streaming,
     boolean managedByPatroni,
     SortedMap<String, String> parameters,
     List<Sender> senders,
@@ -79,6 +81,7 @@ record CapturedServer(
         address,
         session.queryText("SHOW server_version"),
         session.queryText("SELECT pg_is_in_recovery()").equals("f"),
+        !session.queryRows("SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'").isEmpty(),
         PatroniSettings.isStartedByPatroni(session),
         parameters,
         senders,

@@ -51,14 +51,29 @@ public final class PostgresqlCapturer implements ClusterCapturer {
       throw new UsageException(
           "Patroni runs " + primary.address() + "; name its REST API with --failover-tool");
     }
-    PatroniCapture patroni = tool == null ? null : PatroniCapture.queryCluster(tool.address());
+    return describeCluster(servers, tool == null ? null : PatroniCapture.queryCluster(tool.address()));
+  }
+
+  /** {@code servers} starts with the primary. */
+  static Report describeCluster(List<CapturedServer> servers, @Nullable PatroniCapture patroni) {
+    CapturedServer primary = servers.get(0);
     List<CapturedServer.Sender> outsideSenders = new ArrayList<>(primary.senders());
     List<String> unsupported = new ArrayList<>();
-    for (CapturedServer standby : servers.subList(1, servers.size())) {
-      if (!outsideSenders.remove(new CapturedServer.Sender(standby.getStandbyName(), true))) {
+    List<CapturedServer> standbys = servers.subList(1, servers.size());
+    for (CapturedServer standby : standbys) {
+      // Names need not be unique, so a sender of the primary may belong to another standby.
+      CapturedServer.Sender sender = new CapturedServer.Sender(standby.getStandbyName(), true);
+      if (!standby.streaming() || !outsideSenders.remove(sender)) {
         unsupported.add(
-            "%s does not stream from the primary %s"
-                .formatted(standby.address(), primary.address()));
+            "%s does not stream from the primary %s".formatted(standby.address(), primary.address()));
+      } else {
+        standbys.stream()
+            .filter(other -> !other.equals(standby) && other.senders().contains(sender))
+            .map(
+                other ->
+                    "%s may stream from %s; give each standby its own application_name"
+                        .formatted(standby.address(), other.address()))
+            .forEach(unsupported::add);
       }
     }
     return new Report(
