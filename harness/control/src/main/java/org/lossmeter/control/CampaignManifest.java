@@ -70,6 +70,7 @@ public record CampaignManifest(
   /**
    * What one attempt has shown.
    *
+   * @param severity {@code NONE} for a withdrawn finding, and for a control's loss
    * @param lostCount the attempt's lower loss bound
    * @param revision grows with the evidence, which can also withdraw a running attempt's finding
    * @param fingerprintDigest identifies the system that lacks an ack; null for any other finding

@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -104,8 +105,7 @@ public final class CampaignRun {
           known = CampaignLookup.findCampaign(fleet, fresh, stored);
         }
         CampaignIdentity identity = known.orElse(fresh);
-        StoredAttempt.requireInactive(
-            stored.stream().filter(attempt -> !identity.ownsAttempt(attempt)));
+        StoredAttempt.requireInactive(stored.stream().filter(Predicate.not(identity::ownsAttempt)));
         ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
         if (known.isPresent()) {
           options
@@ -119,6 +119,14 @@ public final class CampaignRun {
           if (!fleet.isLocal()) {
             initialManifest =
                 CampaignLookup.createRemoteCampaign(fleet, fresh, request.campaignId() != null);
+            identity = CampaignIdentity.parseLabels(initialManifest.labels());
+            if (!identity.equals(fresh)) {
+              options
+                  .log()
+                  .accept(
+                      "Campaign %s belongs to an inventory that shares no agent with this one, so this campaign is %s."
+                          .formatted(fresh.campaignId(), identity.campaignId()));
+            }
           }
           options
               .log()
@@ -174,7 +182,7 @@ public final class CampaignRun {
     } else if (identity.isEmpty()) {
       OutputLock.requireEmpty(directory, "it holds no campaign to resume");
     } else if (request.campaignId() != null
-        && !request.campaignId().equals(identity.get().campaignId())) {
+        && !CampaignIdentity.matchesRequest(identity.get().campaignId(), request.campaignId())) {
       throw new UsageException(
           "%s holds campaign %s, but --id is %s; choose another --output"
               .formatted(directory, identity.get().campaignId(), request.campaignId()));

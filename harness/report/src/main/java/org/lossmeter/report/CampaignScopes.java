@@ -62,37 +62,35 @@ final class CampaignScopes {
         || campaign.seals().stream().anyMatch(seal -> seal.digest().equals(digest));
   }
 
-  /** Returns each campaign's largest known losses, unless the pool's copy of it has as many. */
+  /** Returns each profile's largest known losses, unless the pool's copy of its campaign has as many. */
   private static List<KnownLoss> listOmittedLosses(
       List<EarlierCampaign> earlier, Map<String, List<TrialSummary>> trialsById) {
     List<KnownLoss> omitted = new ArrayList<>();
-    Lists.groupBy(
-            earlier.stream().filter(campaign -> !campaign.losses().isEmpty()).toList(),
-            campaign -> CampaignSeal.parseFirstId(campaign.campaignId()))
+    Lists.groupBy(earlier, campaign -> CampaignSeal.parseFirstId(campaign.campaignId()))
         .forEach(
-            (firstId, copies) -> {
-              EarlierCampaign worst =
-                  Collections.max(copies, Comparator.comparingLong(EarlierCampaign::countLost));
-              List<AttemptSummary> losing =
-                  listLosingAttempts(trialsById.getOrDefault(firstId, List.of()));
-              if (losing.isEmpty()
-                  || losing.stream()
-                          .mapToLong(attempt -> ProfileView.sumLossBounds(attempt).lower())
-                          .sum()
-                      < worst.countLost()) {
-                omitted.addAll(worst.losses());
-              }
-            });
+            (firstId, copies) ->
+                Lists.groupBy(
+                        EarlierCampaign.selectLargestLosses(copies),
+                        loss -> loss.fingerprint().profile())
+                    .forEach(
+                        (profile, losses) -> {
+                          if (!hasLosses(trialsById.getOrDefault(firstId, List.of()), profile, losses)) {
+                            omitted.addAll(losses);
+                          }
+                        }));
     return omitted;
   }
 
-  /** Returns the attempts under test that lack an acknowledged write. */
-  private static List<AttemptSummary> listLosingAttempts(List<TrialSummary> trials) {
-    return trials.stream()
-        .filter(trial -> trial.expectation() == Expectation.ZERO_LOSS)
-        .flatMap(trial -> trial.attempts().stream())
-        .filter(AttemptRules::hasMissingAck)
-        .toList();
+  private static boolean hasLosses(List<TrialSummary> trials, String profile, List<KnownLoss> losses) {
+    List<AttemptSummary> losing =
+        trials.stream()
+            .filter(trial -> trial.profile().equals(profile))
+            .flatMap(trial -> trial.attempts().stream())
+            .filter(AttemptRules::hasMissingAck)
+            .toList();
+    return !losing.isEmpty()
+        && losing.stream().mapToLong(attempt -> ProfileView.sumLossBounds(attempt).lower()).sum()
+            >= EarlierCampaign.countLost(losses);
   }
 
   private static List<String> listIds(Stream<EarlierCampaign> campaigns) {

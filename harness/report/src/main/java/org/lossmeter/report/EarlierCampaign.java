@@ -1,5 +1,11 @@
 package org.lossmeter.report;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import java.util.function.BinaryOperator;
+import org.lossmeter.common.Lists;
 import java.util.Collection;
 import java.util.List;
 import org.lossmeter.result.CampaignSeal;
@@ -35,17 +41,41 @@ public record EarlierCampaign(
         CampaignSeal.parseNumber(update.campaignId) < CampaignSeal.parseNumber(campaignId);
     EarlierCampaign latest = stale ? this : update;
     // Only a sealed campaign can have withdrawn a loss.
-    boolean lossOmitted =
-        (stale || !update.collected)
-            && (update.countLost() < countLost() || update.losses.isEmpty());
     return new EarlierCampaign(
         latest.campaignId,
         latest.collected,
         excluded || update.excluded,
-        lossOmitted ? losses : update.losses);
+        stale || !update.collected ? selectLargestLosses(List.of(update, this)) : update.losses);
   }
 
-  long countLost() {
+  public EarlierCampaign filterLosses(Predicate<KnownLoss> predicate) {
+    return new EarlierCampaign(
+        campaignId, collected, excluded, losses.stream().filter(predicate).toList());
+  }
+
+  public boolean mayWithholdYes() {
+    return !collected || !losses.isEmpty();
+  }
+
+  /**
+   * Returns each profile's losses from the first of one campaign's {@code copies} that has the most.
+   * Across profiles, a control's count could hide the loss of another profile.
+   */
+  static List<KnownLoss> selectLargestLosses(List<EarlierCampaign> copies) {
+    Map<String, List<KnownLoss>> largest = new TreeMap<>();
+    for (EarlierCampaign copy : copies) {
+      Lists.groupBy(copy.losses, loss -> loss.fingerprint().profile())
+          .forEach(
+              (profile, losses) ->
+                  largest.merge(
+                      profile,
+                      losses,
+                      BinaryOperator.maxBy(Comparator.comparingLong(EarlierCampaign::countLost))));
+    }
+    return largest.values().stream().flatMap(List::stream).toList();
+  }
+
+  static long countLost(List<KnownLoss> losses) {
     return losses.stream().mapToLong(KnownLoss::lostCount).sum();
   }
 }

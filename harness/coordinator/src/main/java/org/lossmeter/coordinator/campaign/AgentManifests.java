@@ -59,6 +59,10 @@ final class AgentManifests {
     return Lists.groupBy(List.copyOf(holders.keySet()), Version::campaignId);
   }
 
+  int countSilentAgents() {
+    return silentAgents.size();
+  }
+
   boolean isAnySilent(Collection<Endpoint> agents) {
     return !Collections.disjoint(silentAgents, agents);
   }

@@ -52,17 +52,17 @@ record AttemptKey(String trialId, int number, String attemptId) {
     return info.labels().get(TRIAL_LABEL);
   }
 
-  /** Returns whether {@code labels} are those of a campaign's attempt that should lose nothing. */
-  static boolean isUnderTest(Map<String, String> labels) {
-    return formatExpectation(Expectation.ZERO_LOSS).equals(labels.get(EXPECTATION_LABEL));
+  /** Returns whether {@code labels} are those of a campaign's attempt other than a calibration. */
+  static boolean isUnderTestOrControl(Map<String, String> labels) {
+    return hasExpectation(labels, Expectation.ZERO_LOSS) || hasExpectation(labels, Expectation.LOSS);
   }
 
-  /** Returns the trial of an attempt under test, which may belong to any campaign. */
+  /** Returns the trial of an attempt under test or a control, which may belong to any campaign. */
   static CampaignTrial parseTrial(AttemptPlan plan) {
     return new CampaignTrial(
         Objects.requireNonNull(plan.labels().get(TRIAL_LABEL)),
         Objects.requireNonNull(plan.labels().get(PROFILE_LABEL)),
-        Expectation.ZERO_LOSS,
+        hasExpectation(plan.labels(), Expectation.LOSS) ? Expectation.LOSS : Expectation.ZERO_LOSS,
         plan.settings(),
         /* autoRateLimit= */ null);
   }
@@ -98,6 +98,10 @@ record AttemptKey(String trialId, int number, String attemptId) {
     return campaignDirectory
         .resolve(TRIALS_DIRECTORY_NAME)
         .resolve(trialId + "-attempt-" + number + "-" + attemptId.substring(0, 8));
+  }
+
+  private static boolean hasExpectation(Map<String, String> labels, Expectation expectation) {
+    return formatExpectation(expectation).equals(labels.get(EXPECTATION_LABEL));
   }
 
   private static String formatExpectation(Expectation expectation) {

@@ -25,6 +25,14 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   private static final String PLAN_LABEL = "campaign_plan";
   private static final String SEED_LABEL = "campaign_seed";
 
+  /** Precedes the suffix of an ID that another fleet's campaign already had. */
+  private static final String SUFFIX_SEPARATOR = "@";
+
+  /** Returns whether {@code --id requestedId} may mean the campaign {@code campaignId}. */
+  public static boolean matchesRequest(String campaignId, String requestedId) {
+    return campaignId.equals(requestedId) || campaignId.startsWith(requestedId + SUFFIX_SEPARATOR);
+  }
+
   public static CampaignIdentity generate(String planDigest, long seed) {
     return create(AttemptPlans.generateId(), planDigest, seed);
   }
@@ -56,6 +64,19 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
     return !campaignId.matches("[0-9a-f]{16}");
   }
 
+  /** Returns whether the ID has no random part, so that another fleet may use it too. */
+  boolean hasReusableId() {
+    return hasChosenId() && !campaignId.contains(SUFFIX_SEPARATOR);
+  }
+
+  CampaignIdentity withRandomSuffix() {
+    return withCampaignId(campaignId + SUFFIX_SEPARATOR + AttemptPlans.generateId().substring(0, 8));
+  }
+
+  CampaignIdentity withCampaignId(String otherId) {
+    return new CampaignIdentity(otherId, startedAt, planDigest, seed);
+  }
+
   CampaignManifest createManifest() {
     return CampaignManifest.createInitial(campaignId, planDigest, toLabels());
   }
@@ -72,7 +93,7 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
         Long.toString(seed));
   }
 
-  static CampaignIdentity parseLabels(Map<String, String> labels) {
+  public static CampaignIdentity parseLabels(Map<String, String> labels) {
     return new CampaignIdentity(
         labels.getOrDefault(ID_LABEL, ""),
         labels.getOrDefault(STARTED_AT_LABEL, ""),

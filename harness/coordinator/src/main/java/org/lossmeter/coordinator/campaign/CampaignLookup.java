@@ -1,5 +1,9 @@
 package org.lossmeter.coordinator.campaign;
 
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeSet;
+import org.lossmeter.common.Endpoint;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -41,12 +45,18 @@ public final class CampaignLookup {
   }
 
   /**
-   * Returns the campaign with the ID of {@code fresh} that the agents, their {@code attempts} or
-   * the state directory know.
+   * Returns the campaign with the ID of {@code fresh} that the agents or their {@code attempts}
+   * know, or that the state directory knows for this fleet.
    *
    * @throws UsageException if it has another plan, or ran without an inventory
    */
   public static Optional<CampaignIdentity> findCampaign(
+      Fleet fleet, CampaignIdentity fresh, Collection<StoredAttempt> attempts) {
+    return resolveId(fleet, fresh, attempts)
+        .flatMap(campaignId -> fetchIdentity(fleet, fresh.withCampaignId(campaignId), attempts));
+  }
+
+  private static Optional<CampaignIdentity> fetchIdentity(
       Fleet fleet, CampaignIdentity fresh, Collection<StoredAttempt> attempts) {
     Optional<CampaignManifest> local = StateDirectory.findManifest(fresh.campaignId());
     if (local
@@ -78,22 +88,66 @@ public final class CampaignLookup {
    * Registers {@code fresh} as a campaign on the agents, and returns its first manifest. Half of
    * the inventory stores a chosen ID before its first attempt, so a majority that lacks the ID
    * proves it new. Without that proof, the campaign stays unsealed until every agent has replied.
+   * If another fleet has used the ID, it gets a suffix, so that the state directory and pooled
+   * reports keep the two campaigns apart.
    */
   public static CampaignManifest createRemoteCampaign(
       Fleet fleet, CampaignIdentity fresh, boolean requestedId) {
-    CampaignManifest manifest = fresh.createManifest().withInventory(fleet.listAgents());
-    if (requestedId) {
-      Replies<List<CampaignManifest>> replies =
-          AgentManifests.fetchCopies(fleet, fresh.campaignId());
-      requireHalfOfAgents(fleet, fresh, replies.values().size());
-      if (replies.values().size() <= replies.failures().size()
-          || !fresh.hasChosenId()
-          || replies.values().values().stream().anyMatch(copies -> !copies.isEmpty())) {
-        manifest = manifest.withUnlistedAgents(fleet.listAgents());
-      }
+    List<Endpoint> unlistedAgents =
+        !requestedId || isProvenNew(fleet, fresh) ? List.of() : fleet.listAgents();
+    return StateDirectory.registerCampaign(
+        () -> {
+          boolean usedByOtherFleet =
+              StateDirectory.findManifest(fresh.campaignId())
+                  .filter(manifest -> belongsToOtherFleet(manifest, fleet, fresh))
+                  .isPresent();
+          return (usedByOtherFleet ? fresh.withRandomSuffix() : fresh)
+              .createManifest()
+              .withInventory(fleet.listAgents())
+              .withUnlistedAgents(unlistedAgents);
+        });
+  }
+
+  private static boolean isProvenNew(Fleet fleet, CampaignIdentity fresh) {
+    AgentManifests agents = new AgentManifests(fleet);
+    int replyCount = fleet.listAgents().size() - agents.countSilentAgents();
+    requireHalfOfAgents(fleet, fresh, replyCount);
+    return replyCount > agents.countSilentAgents()
+        && fresh.hasChosenId()
+        && agents.listVersions().keySet().stream()
+            .noneMatch(id -> CampaignIdentity.matchesRequest(id, fresh.campaignId()));
+  }
+
+  /**
+   * Returns the full ID of the campaign that {@code requested} means on {@code fleet}. An exact
+   * match takes precedence, because no other {@code --id} selects that campaign.
+   */
+  private static Optional<String> resolveId(
+      Fleet fleet, CampaignIdentity requested, Collection<StoredAttempt> attempts) {
+    Set<String> ids = new TreeSet<>(new AgentManifests(fleet).listVersions().keySet());
+    attempts.forEach(
+        attempt -> ids.add(CampaignIdentity.parseLabels(attempt.plan().labels()).campaignId()));
+    StateDirectory.listManifests().stream()
+        .filter(manifest -> !belongsToOtherFleet(manifest, fleet, requested))
+        .forEach(manifest -> ids.add(manifest.campaignId()));
+    if (ids.contains(requested.campaignId())) {
+      return Optional.of(requested.campaignId());
     }
-    StateDirectory.tryMergeManifest(manifest);
-    return manifest;
+    ids.removeIf(id -> !CampaignIdentity.matchesRequest(id, requested.campaignId()));
+    if (ids.size() > 1) {
+      throw new UsageException(
+          "--id %s matches the campaigns %s on this inventory; pass one of those as --id"
+              .formatted(requested.campaignId(), String.join(", ", ids)));
+    }
+    return ids.stream().findFirst();
+  }
+
+  /** Two inventories are one fleet if they share an agent. */
+  private static boolean belongsToOtherFleet(
+      CampaignManifest manifest, Fleet fleet, CampaignIdentity requested) {
+    return requested.hasReusableId()
+        && !manifest.inventory().isEmpty()
+        && Collections.disjoint(Set.copyOf(fleet.listAgents()), manifest.inventory());
   }
 
   static void requireHalfOfAgents(Fleet fleet, CampaignIdentity identity, int agentCount) {

@@ -17,7 +17,7 @@ public record CampaignRequest(
     @Nullable String campaignId, boolean resume, List<String> excludedIds) {
   /** An ID is also a file name. */
   private static final Pattern ID_PATTERN =
-      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.:+-]{0,59}");
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_.:+-]{0,59}(@[0-9a-f]{8})?");
 
   public CampaignRequest {
     campaignId = campaignId == null ? null : CampaignSeal.parseFirstId(campaignId);

@@ -44,7 +44,7 @@ public final class CampaignScheduler {
     this.queue = new TrialQueue(plan);
     this.running = new RunningAttempts(context, queue);
     this.manifests = new CampaignManifests(context, queue);
-    this.earlier = new EarlierCampaigns(context);
+    this.earlier = new EarlierCampaigns(context, queue);
     this.recovery = new CampaignRecovery(context, queue, running, manifests);
     this.publisher =
         new ProgressPublisher(context, queue, running, manifests, earlier, plan.answerSettings());

@@ -29,12 +29,14 @@ import org.lossmeter.result.CampaignSeal;
  */
 final class EarlierCampaigns {
   private final CampaignContext context;
+  private final TrialQueue queue;
 
   /** By the ID of the first campaign of each directory. */
   private final Map<String, EarlierCampaign> campaigns = new TreeMap<>();
 
-  EarlierCampaigns(CampaignContext context) {
+  EarlierCampaigns(CampaignContext context, TrialQueue queue) {
     this.context = context;
+    this.queue = queue;
   }
 
   /** Reads what an earlier run has published, which stays until the agents show something else. */
@@ -57,8 +59,11 @@ final class EarlierCampaigns {
     }
   }
 
+  /** Most nights have a losing control, so those on other systems are omitted. */
   List<EarlierCampaign> listCampaigns() {
     return campaigns.values().stream()
+        .map(campaign -> campaign.filterLosses(loss -> !loss.control() || queue.mayHaveTested(loss.fingerprint())))
+        .filter(EarlierCampaign::mayWithholdYes)
         .map(campaign -> campaign.applyExclusions(context.excludedIds()))
         .toList();
   }
@@ -74,7 +79,7 @@ final class EarlierCampaigns {
     Map<String, List<StoredAttempt>> attemptsById =
         Lists.groupBy(
             StoredAttempt.listAttempts(fleet).values().stream()
-                .filter(attempt -> AttemptKey.isUnderTest(attempt.plan().labels()))
+                .filter(attempt -> AttemptKey.isUnderTestOrControl(attempt.plan().labels()))
                 .toList(),
             attempt -> CampaignIdentity.parseLabels(attempt.plan().labels()).campaignId());
     Map<String, CampaignManifest> localCopies =
@@ -113,10 +118,10 @@ final class EarlierCampaigns {
   /** The agents that told an earlier run of a loss or a follow-up may be unreachable now. */
   private void mergeCampaign(String firstId, EarlierCampaign current) {
     EarlierCampaign merged = campaigns.getOrDefault(firstId, current).mergeWith(current);
-    if (merged.collected() && merged.losses().isEmpty()) {
-      campaigns.remove(firstId);
-    } else {
+    if (merged.mayWithholdYes()) {
       campaigns.put(firstId, merged);
+    } else {
+      campaigns.remove(firstId);
     }
   }
 

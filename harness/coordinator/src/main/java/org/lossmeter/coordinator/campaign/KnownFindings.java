@@ -83,21 +83,23 @@ final class KnownFindings {
   }
 
   /**
-   * The expected loss of a control or a calibration is no finding.
+   * The expected loss of a control or a calibration is no finding, so a result may omit it. A
+   * control's is kept for {@link #listLosses}.
    *
    * @param revision see {@link AttemptDirectory#readRevision}; unused if {@code attempt} has counts
    */
   void addAttempt(CampaignTrial trial, AttemptSummary attempt, long revision) {
     boolean underTest = trial.expectation() == Expectation.ZERO_LOSS;
-    if (attempt.attemptId() != null && (underTest || attempt.hasFailedCalibration())) {
+    boolean control = trial.expectation() == Expectation.LOSS;
+    if (attempt.attemptId() != null && (underTest || control || attempt.hasFailedCalibration())) {
       addFinding(
           attempt.attemptId(),
           new CampaignManifest.Finding(
               trial.id(),
-              assessSeverity(attempt),
+              control ? CampaignManifest.Severity.NONE : assessSeverity(attempt),
               countLost(attempt),
               attempt.counts() == null ? revision : CampaignManifest.Finding.FINAL_REVISION,
-              underTest && AttemptRules.hasMissingAck(attempt)
+              (underTest || control) && AttemptRules.hasMissingAck(attempt)
                   ? addFingerprint(trial, attempt)
                   : null));
     }
@@ -130,12 +132,16 @@ final class KnownFindings {
             entry -> entry.getValue().exceedsFinding(manifest.findings().get(entry.getKey())));
   }
 
-  /** Returns the lost writes of the attempts under test, summed by fingerprint. */
+  /** Returns the lost writes of the attempts under test and the controls, summed by fingerprint. */
   List<KnownLoss> listLosses(String campaignId) {
     Map<String, Long> countsByDigest = new TreeMap<>();
+    Set<String> digestsUnderTest = new HashSet<>();
     for (CampaignManifest.Finding finding : findings.values()) {
       if (finding.fingerprintDigest() != null) {
         countsByDigest.merge(finding.fingerprintDigest(), finding.lostCount(), Long::sum);
+        if (finding.severity() != CampaignManifest.Severity.NONE) {
+          digestsUnderTest.add(finding.fingerprintDigest());
+        }
       }
     }
     return countsByDigest.entrySet().stream()
@@ -144,7 +150,7 @@ final class KnownFindings {
                 new KnownLoss(
                     campaignId,
                     entry.getValue(),
-                    Objects.requireNonNull(fingerprints.get(entry.getKey()))))
+                    Objects.requireNonNull(fingerprints.get(entry.getKey())), !digestsUnderTest.contains(entry.getKey())))
         .toList();
   }
 
@@ -174,7 +180,7 @@ final class KnownFindings {
 
   private void addFinding(String attemptId, CampaignManifest.Finding finding) {
     findings.merge(attemptId, finding, CampaignManifest.Finding::mergeWith);
-    if (finding.severity() != CampaignManifest.Severity.NONE) {
+    if (finding.severity() != CampaignManifest.Severity.NONE || finding.fingerprintDigest() != null) {
       reportedAttemptIds.add(attemptId);
     }
   }

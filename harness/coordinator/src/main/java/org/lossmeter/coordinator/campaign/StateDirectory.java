@@ -1,5 +1,9 @@
 package org.lossmeter.coordinator.campaign;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +37,29 @@ final class StateDirectory {
     } catch (IOException unreadable) {
       return List.of();
     }
+  }
+
+  /**
+   * Stores the manifest that {@code chooseManifest} returns, under a lock that keeps other
+   * coordinators from storing a new campaign in between. Stores nothing if the directory is not
+   * writable.
+   */
+  static CampaignManifest registerCampaign(Supplier<CampaignManifest> chooseManifest) {
+    try (FileChannel channel =
+        FileChannel.open(
+            Files.createDirectories(findPath()).resolve("campaigns.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      channel.lock();
+      return storeManifest(chooseManifest.get());
+    } catch (IOException lockUnavailable) {
+      return storeManifest(chooseManifest.get());
+    }
+  }
+
+  private static CampaignManifest storeManifest(CampaignManifest manifest) {
+    tryMergeManifest(manifest);
+    return manifest;
   }
 
   /** Returns false if the directory is not writable. */

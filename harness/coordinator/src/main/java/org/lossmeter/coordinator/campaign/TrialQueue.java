@@ -1,5 +1,8 @@
 package org.lossmeter.coordinator.campaign;
 
+import org.lossmeter.result.Fingerprint;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.rules.campaign.Fingerprints;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -46,6 +49,7 @@ final class TrialQueue {
   private final Map<AttemptKey, String> runningProfiles = new HashMap<>();
   private final MeasuredRates rates = new MeasuredRates();
   private final KnownFindings findings = new KnownFindings();
+  private final Set<Fingerprint> testedFingerprints = new HashSet<>();
   private final int maxReruns;
 
   private List<Endpoint> unlistedAgents = List.of();
@@ -117,6 +121,14 @@ final class TrialQueue {
     entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial);
     rates.recordAttempt(entry.trial, summary);
     findings.addAttempt(entry.trial, summary, revision);
+    if (entry.trial.expectation() == Expectation.ZERO_LOSS) {
+      testedFingerprints.add(entry.trial.computeFingerprint(summary));
+    }
+  }
+
+  /** Returns whether a finished attempt under test may have run on the system {@code other}. */
+  boolean mayHaveTested(Fingerprint other) {
+    return testedFingerprints.stream().anyMatch(own -> Fingerprints.mayMatch(own, other));
   }
 
   /** See {@link UnobservedAttempts}. */

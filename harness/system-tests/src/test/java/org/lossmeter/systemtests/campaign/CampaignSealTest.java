@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.settings.ProcessPlan;
@@ -108,6 +109,38 @@ class CampaignSealTest extends SimulatedCampaignFixture {
                 .at(copyHasLoss ? "/totals/loss_bounds/lower" : "/scope/known_losses/0/lost_count")
                 .asLong())
         .isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"semi-sync,sealed,5", "semi-sync,uncollected,5", "async,sealed,0"})
+  void exclusionRemovesNoLossOfAControlOnTheSameSystem(
+      String mode, String stage, int expectedExitCode) throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    Path file = directory.resolve("campaign.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace(
+                "safe: {}", "control: {expect: loss, settings: {replication.mode: " + mode + "}}"));
+    LossmeterProcess monday = startNamedNight("monday", "monday");
+    SimulatedController controller = awaitNextController();
+    if (stage.equals("sealed")) {
+      controller.finishAttempt(7);
+      monday.awaitExit(5);
+    } else {
+      monday.killProcess();
+      controller.finishAttempt(7);
+    }
+    fleet.stopAttempts();
+    deleteDirectory("state");
+    fixture.writeCampaign(1, 0, LOAD);
+
+    runCleanNight("tuesday", expectedExitCode);
+
+    JsonNode report = readReport(expectedExitCode, "tuesday", "--exclude=monday", "--require=yes");
+    assertThat(report.at("/scope/known_losses/0/lost_count").asLong())
+        .isEqualTo(expectedExitCode == 0 ? 0 : 7);
+    readReport(expectedExitCode, "monday", "tuesday", "--exclude=monday", "--require=yes");
   }
 
   @Test

@@ -1,0 +1,84 @@
+package org.lossmeter.systemtests.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.lossmeter.common.Json;
+import org.lossmeter.systemtests.LossmeterProcess;
+
+/** One account passes the same {@code --id} with several inventories. */
+@Tag("extended")
+class SeveralFleetsTest extends SimulatedCampaignFixture {
+  @Test
+  void fleetsWithTheSameIdAndPlanKeepTheirOwnResults() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    selectAgents(0, 6);
+    runCleanNight("first/night");
+    selectAgents(6, 12);
+    LossmeterProcess second = startNamedNight("second/night", "night");
+    second.waitUntil(() -> second.readStderr().contains("Starting campaign"));
+    SimulatedController controller = awaitNextController();
+    copyDirectory("second/night", "backup");
+    controller.finishAttempt(7);
+    second.awaitExit(3);
+
+    assertThat(getAnswer(readReport(0, "first/night"))).isEqualTo("yes");
+    assertThat(fixture.runCommand(4, "report", "backup")).contains("lacks that evidence");
+    JsonNode pooled = readReport(3, "first/night", "second/night");
+    String secondId = fixture.readCampaignId("second/night");
+    assertThat(listScope(pooled, "included_ids")).containsExactlyInAnyOrder("night", secondId);
+    assertThat(listScope(pooled, "unsealed_ids")).isEmpty();
+    startCollection("second/night", "night").awaitExit(3);
+    startCollection("second/by-full-id", secondId).awaitExit(3);
+    selectAgents(0, 6);
+    startCollection("first/rebuilt", "night").awaitExit(0);
+
+    deleteDirectory("state");
+    selectAgents(6, 12);
+    startCollection("second/rebuilt", "night").awaitExit(3);
+    assertThat(fixture.readCampaignId("second/rebuilt")).isEqualTo(secondId);
+    assertThat(fixture.readVerifiedResult("second/rebuilt").totals().lossBounds().lower())
+        .isEqualTo(7);
+  }
+
+  @Test
+  void fleetsWithOtherPlansStartTogetherWithTheSameId() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    selectAgents(0, 6);
+    LossmeterProcess first = startNamedNight("first", "night");
+    SimulatedController firstController = awaitNextController();
+    fixture.writeCampaign(2, 0, LOAD);
+    selectAgents(6, 12);
+
+    assertThat(startCollection("second", "night").awaitExit(5).readStderr())
+        .contains("shares no agent", "Starting campaign night@");
+
+    firstController.finishAttempt(0);
+    first.awaitExit(0);
+  }
+
+  @Test
+  void inventoryThatSharesOneAgentIsTheSameFleet() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    selectAgents(0, 6);
+    LossmeterProcess night = startNamedNight("night", "night");
+    awaitNextController().finishAttempt(7);
+    night.awaitExit(3);
+    fleet.restartAgents(/* keepFiles= */ false);
+    selectAgents(5, 12);
+
+    assertThat(startCollection("rebuilt", "night").awaitExit(2).readStderr())
+        .contains("lost 7 acknowledged writes");
+  }
+
+  private void selectAgents(int fromIndex, int toIndex) throws IOException {
+    Files.write(
+        directory.resolve("fleet/inventory.yaml"),
+        Json.toBytes(Map.of("hosts", fleet.listAgents().subList(fromIndex, toIndex))));
+  }
+}
