@@ -5,4 +5,5 @@ package org.lossmeter.result;
  *
  * @param lostCount 0 if the missing acknowledged writes are all in the log
  */
-public record KnownLoss(String campaignId, long lostCount, Fingerprint fingerprint, boolean control) {}
+public record KnownLoss(
+    String campaignId, long lostCount, Fingerprint fingerprint, boolean control) {}

@@ -1,8 +1,6 @@
 package org.lossmeter.report;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +11,6 @@ import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.CampaignSeal;
-import org.lossmeter.result.Expectation;
 import org.lossmeter.result.KnownLoss;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -62,7 +59,10 @@ final class CampaignScopes {
         || campaign.seals().stream().anyMatch(seal -> seal.digest().equals(digest));
   }
 
-  /** Returns each profile's largest known losses, unless the pool's copy of its campaign has as many. */
+  /**
+   * Returns each profile's largest known losses, unless the pool's copy of its campaign has as
+   * many.
+   */
   private static List<KnownLoss> listOmittedLosses(
       List<EarlierCampaign> earlier, Map<String, List<TrialSummary>> trialsById) {
     List<KnownLoss> omitted = new ArrayList<>();
@@ -74,14 +74,16 @@ final class CampaignScopes {
                         loss -> loss.fingerprint().profile())
                     .forEach(
                         (profile, losses) -> {
-                          if (!hasLosses(trialsById.getOrDefault(firstId, List.of()), profile, losses)) {
+                          if (!hasLosses(
+                              trialsById.getOrDefault(firstId, List.of()), profile, losses)) {
                             omitted.addAll(losses);
                           }
                         }));
     return omitted;
   }
 
-  private static boolean hasLosses(List<TrialSummary> trials, String profile, List<KnownLoss> losses) {
+  private static boolean hasLosses(
+      List<TrialSummary> trials, String profile, List<KnownLoss> losses) {
     List<AttemptSummary> losing =
         trials.stream()
             .filter(trial -> trial.profile().equals(profile))

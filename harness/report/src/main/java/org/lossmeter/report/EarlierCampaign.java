@@ -1,13 +1,13 @@
 package org.lossmeter.report;
 
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.function.Predicate;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.lossmeter.common.Lists;
-import java.util.Collection;
-import java.util.List;
 import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.result.KnownLoss;
 
@@ -58,8 +58,8 @@ public record EarlierCampaign(
   }
 
   /**
-   * Returns each profile's losses from the first of one campaign's {@code copies} that has the most.
-   * Across profiles, a control's count could hide the loss of another profile.
+   * Returns each profile's losses from the first of one campaign's {@code copies} that has the
+   * most. Across profiles, a control's count could hide the loss of another profile.
    */
   static List<KnownLoss> selectLargestLosses(List<EarlierCampaign> copies) {
     Map<String, List<KnownLoss>> largest = new TreeMap<>();

@@ -101,7 +101,9 @@ record CapturedServer(
    */
   private boolean isCaptured(String name) {
     boolean changed = !DEFAULT_ORIGIN.matcher(origins.getText(name)).matches();
-    return (changed || ServerVariables.affectsDurability(name) || name.equals("default_storage_engine"))
+    return (changed
+            || ServerVariables.affectsDurability(name)
+            || name.equals("default_storage_engine"))
         && !name.equals("log_bin")
         && !STATE_NAME.matcher(name).matches()
         && !(name.equals("innodb_flush_method") && variables.getText(name).isEmpty());

@@ -87,10 +87,16 @@ class MysqlCaptureTest {
             type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor(),
             ServerVariables.normalizeNames(
                 Map.of(
-                    "version", "8.4.0",
-                    "log_bin", "ON",
-                    "default_storage_engine", "MyISAM",
-                    type.equals("mysql") ? "rpl_semi_sync_source_enabled" : "rpl_semi_sync_master_enabled", "ON")),
+                    "version",
+                    "8.4.0",
+                    "log_bin",
+                    "ON",
+                    "default_storage_engine",
+                    "MyISAM",
+                    type.equals("mysql")
+                        ? "rpl_semi_sync_source_enabled"
+                        : "rpl_semi_sync_master_enabled",
+                    "ON")),
             ServerVariables.normalizeNames(Map.of("default_storage_engine", "COMPILED")),
             ServerVariables.normalizeNames(Map.of()),
             List.of(),

@@ -81,7 +81,9 @@ record CapturedServer(
         address,
         session.queryText("SHOW server_version"),
         session.queryText("SELECT pg_is_in_recovery()").equals("f"),
-        !session.queryRows("SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'").isEmpty(),
+        !session
+            .queryRows("SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'")
+            .isEmpty(),
         PatroniSettings.isStartedByPatroni(session),
         parameters,
         senders,

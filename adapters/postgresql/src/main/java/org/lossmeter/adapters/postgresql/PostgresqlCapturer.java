@@ -51,7 +51,8 @@ public final class PostgresqlCapturer implements ClusterCapturer {
       throw new UsageException(
           "Patroni runs " + primary.address() + "; name its REST API with --failover-tool");
     }
-    return describeCluster(servers, tool == null ? null : PatroniCapture.queryCluster(tool.address()));
+    return describeCluster(
+        servers, tool == null ? null : PatroniCapture.queryCluster(tool.address()));
   }
 
   /** {@code servers} starts with the primary. */
@@ -65,7 +66,8 @@ public final class PostgresqlCapturer implements ClusterCapturer {
       CapturedServer.Sender sender = new CapturedServer.Sender(standby.getStandbyName(), true);
       if (!standby.streaming() || !outsideSenders.remove(sender)) {
         unsupported.add(
-            "%s does not stream from the primary %s".formatted(standby.address(), primary.address()));
+            "%s does not stream from the primary %s"
+                .formatted(standby.address(), primary.address()));
       } else {
         standbys.stream()
             .filter(other -> !other.equals(standby) && other.senders().contains(sender))

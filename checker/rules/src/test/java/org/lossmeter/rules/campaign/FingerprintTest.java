@@ -202,7 +202,8 @@ class FingerprintTest {
             CampaignModel.createAttempt(
                 attempt -> attempt.servers = new ServerSummary(List.of(version), Map.of())));
     KnownLoss loss =
-        Json.fromBytes(Json.toBytes(new KnownLoss("night-0", 7, fingerprint, false)), KnownLoss.class);
+        Json.fromBytes(
+            Json.toBytes(new KnownLoss("night-0", 7, fingerprint, false)), KnownLoss.class);
     pool.scope =
         new CampaignScope(
             List.of("night-1"), List.of(), List.of(), List.of("night-0"), List.of(loss));

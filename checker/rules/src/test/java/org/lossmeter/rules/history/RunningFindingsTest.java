@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
@@ -85,9 +85,7 @@ class RunningFindingsTest {
     assertThat(segments.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
     List<Reason> reasons = running.listFindings().get(0).reasons();
     KnownIssue.expectFailure(
-        "late-anomaly-not-shown",
-        "[ANOMALY]",
-        () -> assertThat(reasons).contains(Reason.ANOMALY));
+        "late-anomaly-not-shown", "[ANOMALY]", () -> assertThat(reasons).contains(Reason.ANOMALY));
   }
 
   @Test

@@ -54,7 +54,8 @@ record AttemptKey(String trialId, int number, String attemptId) {
 
   /** Returns whether {@code labels} are those of a campaign's attempt other than a calibration. */
   static boolean isUnderTestOrControl(Map<String, String> labels) {
-    return hasExpectation(labels, Expectation.ZERO_LOSS) || hasExpectation(labels, Expectation.LOSS);
+    return hasExpectation(labels, Expectation.ZERO_LOSS)
+        || hasExpectation(labels, Expectation.LOSS);
   }
 
   /** Returns the trial of an attempt under test or a control, which may belong to any campaign. */

@@ -70,7 +70,8 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   }
 
   CampaignIdentity withRandomSuffix() {
-    return withCampaignId(campaignId + SUFFIX_SEPARATOR + AttemptPlans.generateId().substring(0, 8));
+    return withCampaignId(
+        campaignId + SUFFIX_SEPARATOR + AttemptPlans.generateId().substring(0, 8));
   }
 
   CampaignIdentity withCampaignId(String otherId) {

@@ -1,17 +1,16 @@
 package org.lossmeter.coordinator.campaign;
 
-import java.util.Collections;
-import java.util.Set;
-import java.util.TreeSet;
-import org.lossmeter.common.Endpoint;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.fleet.Fleet;
-import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 
 /** Finds the campaign that an ID names, for an output directory that holds none. */

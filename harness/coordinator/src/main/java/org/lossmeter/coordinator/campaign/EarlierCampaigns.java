@@ -62,7 +62,10 @@ final class EarlierCampaigns {
   /** Most nights have a losing control, so those on other systems are omitted. */
   List<EarlierCampaign> listCampaigns() {
     return campaigns.values().stream()
-        .map(campaign -> campaign.filterLosses(loss -> !loss.control() || queue.mayHaveTested(loss.fingerprint())))
+        .map(
+            campaign ->
+                campaign.filterLosses(
+                    loss -> !loss.control() || queue.mayHaveTested(loss.fingerprint())))
         .filter(EarlierCampaign::mayWithholdYes)
         .map(campaign -> campaign.applyExclusions(context.excludedIds()))
         .toList();

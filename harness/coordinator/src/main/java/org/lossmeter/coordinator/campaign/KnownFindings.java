@@ -150,7 +150,8 @@ final class KnownFindings {
                 new KnownLoss(
                     campaignId,
                     entry.getValue(),
-                    Objects.requireNonNull(fingerprints.get(entry.getKey())), !digestsUnderTest.contains(entry.getKey())))
+                    Objects.requireNonNull(fingerprints.get(entry.getKey())),
+                    !digestsUnderTest.contains(entry.getKey())))
         .toList();
   }
 
@@ -180,7 +181,8 @@ final class KnownFindings {
 
   private void addFinding(String attemptId, CampaignManifest.Finding finding) {
     findings.merge(attemptId, finding, CampaignManifest.Finding::mergeWith);
-    if (finding.severity() != CampaignManifest.Severity.NONE || finding.fingerprintDigest() != null) {
+    if (finding.severity() != CampaignManifest.Severity.NONE
+        || finding.fingerprintDigest() != null) {
       reportedAttemptIds.add(attemptId);
     }
   }

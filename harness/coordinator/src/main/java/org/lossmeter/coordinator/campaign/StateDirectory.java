@@ -1,13 +1,13 @@
 package org.lossmeter.coordinator.campaign;
 
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
-import java.util.function.Supplier;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.lossmeter.common.HomeDirectory;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.control.CampaignManifestStore;

@@ -1,8 +1,5 @@
 package org.lossmeter.coordinator.campaign;
 
-import org.lossmeter.result.Fingerprint;
-import org.lossmeter.result.Expectation;
-import org.lossmeter.rules.campaign.Fingerprints;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,8 +19,11 @@ import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.Fingerprints;
 
 /**
  * Derives which trials still need an attempt from the attempts that have started and finished. A

@@ -10,8 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.Event;
-import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.common.KnownIssue;
+import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.AdmissionRule;
@@ -129,7 +129,9 @@ class ExternalWindowTest {
         .isEqualTo(expectedIdle || waitMillis > 20_000);
   }
 
-  /** The first hook stops the replicas at 20 s, and the primary dies at 25.25 s, before the kill. */
+  /**
+   * The first hook stops the replicas at 20 s, and the primary dies at 25.25 s, before the kill.
+   */
   @ParameterizedTest
   @CsvSource({
     "20000, ADMITTED, false",

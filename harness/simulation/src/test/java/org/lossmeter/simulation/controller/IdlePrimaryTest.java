@@ -240,7 +240,8 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(trial)).isTrue();
   }
 
-  private static FakeTrial createToolTrial(String database, String manager, String mode, String steps) {
+  private static FakeTrial createToolTrial(
+      String database, String manager, String mode, String steps) {
     return new FakeTrial(
         "database.type=" + database,
         "failover.manager=" + manager,
