@@ -178,3 +178,15 @@ seed's fix was undone on builds before and after that commit. The other 14 were 
 | Passed already before | 86,482; 2,300,833; 3,158,498; 3,399,263; 3,416,958. Only their commits' changes to the rules and the controller were undone |
 | Fails only before: weaker, and restored | Campaign 130,488, by `DirectedSimulationTest.unreadRoundKeepsItsBoundsAfterTheLossOfAWorker`, of whose 12 trials 3 break the same invariant without the fix. 5,354,128, by a new test in `GroundTruthTest`, which already covered 8,070,021 |
 | Fails only before: weaker | Campaign 103,783. It guarded the simulated truth (`TrialEnvironment.listPrimaries`), and no production code |
+
+## The tests that format 8 replaced
+
+A model that had written none of the changes compared the tests of the load rule, the primary rules, the verdicts and the answers with those of 0.3.0.
+
+| Outcome | Scenarios |
+|---|---|
+| Weaker, and restored | The tool elections under async replication, a primary that dies before the kill step, dropped load before a step that cannot cause the failover, and a missed fault with one lost write |
+| Weaker, and now failing | `lost-cancel-counts-as-load`, `unknown-ack-after-exit` and `samples-limit-rounds` |
+| Open gaps that had no test | `commit-hang-counts-as-load` and `late-anomaly-not-shown` |
+
+The check did not finish. It has no recorded result for the simulation's invariants, the named scenarios, the campaign tests, the power-cut tests or the oracle.
