@@ -185,8 +185,8 @@ A model that had written none of the changes compared the tests of the load rule
 
 | Outcome | Scenarios |
 |---|---|
-| Weaker, and restored | The tool elections under async replication, a primary that dies before the kill step, dropped load before a step that cannot cause the failover, and a missed fault with one lost write |
-| Weaker, and now failing | `lost-cancel-counts-as-load`, `unknown-ack-after-exit` and `samples-limit-rounds` |
+| Weaker, and restored | The tool elections under async replication, a primary that dies without a waiting commit, dropped load before a step that cannot cause the failover, and a missed fault with one lost write |
+| Weaker, and now failing | `lost-cancel-counts-as-load`, `unknown-ack-after-exit`, `samples-limit-rounds`, `early-exit-counts-as-idle` and `async-election-counts-as-idle` |
 | Open gaps that had no test | `commit-hang-counts-as-load` and `late-anomaly-not-shown` |
 
 The check did not finish. It has no recorded result for the simulation's invariants, the named scenarios, the campaign tests, the power-cut tests or the oracle.
