@@ -222,7 +222,7 @@ public final class Fingerprints {
   }
 
   /**
-   * Files can change the wait count through options that no server reports, such as Patroni's tags.
+   * Files can change the wait count through options that no server reports, such as a tool's tags.
    * Their digest includes what a build overrides, so it is comparable only within one build.
    */
   private static boolean differInFilesAndWaitCount(Fingerprint first, Fingerprint second) {
