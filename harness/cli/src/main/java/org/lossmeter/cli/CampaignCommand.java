@@ -11,6 +11,7 @@ import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignRequest;
+import org.lossmeter.coordinator.fleet.FleetReplicationResolver;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
 import org.lossmeter.settings.CampaignLoader;
@@ -79,13 +80,14 @@ final class CampaignCommand implements Callable<Integer> {
     }
     CampaignRequest request = new CampaignRequest(campaignId, resume, answerOptions.excludedIds);
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
+    FleetReplicationResolver resolver = runOptions.createReplicationResolver();
     CampaignSettings settings =
-        CampaignLoader.load(
-            campaignFile, runOptions.getSizingCores(), runOptions.createReplicationResolver());
+        CampaignLoader.load(campaignFile, runOptions.getSizingCores(), resolver);
     if (dryRun) {
       createRun(settings, directory, new Cancellation())
           .estimateCampaign()
           .forEach(spec.commandLine().getOut()::println);
+      resolver.formatMissingInputs().forEach(spec.commandLine().getOut()::println);
       return ExitCode.OK;
     }
     return ShutdownGuard.runCommand(

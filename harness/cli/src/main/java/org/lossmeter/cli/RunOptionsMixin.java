@@ -10,7 +10,6 @@ import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.fleet.FleetReplicationResolver;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ReplicationResolver;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -50,7 +49,7 @@ final class RunOptionsMixin {
         : INVENTORY_SIZING_CORES;
   }
 
-  ReplicationResolver createReplicationResolver() throws IOException {
+  FleetReplicationResolver createReplicationResolver() throws IOException {
     return new FleetReplicationResolver(inventory.createFleetOptions(localConfigurationFile));
   }
 

@@ -7,4 +7,9 @@ package org.lossmeter.recording.observation;
  *     persisted_settings}. A {@code capture} answers every such question
  * @param description a sentence that says what is unknown
  */
-public record MissingInput(String setting, String description) {}
+public record MissingInput(String setting, String description) {
+  /** Returns the description, and what a yes needs. */
+  public String formatRequirement() {
+    return description + " A yes needs a capture, or your statement in " + setting + ".";
+  }
+}

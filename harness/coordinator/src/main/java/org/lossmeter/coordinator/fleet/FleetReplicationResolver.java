@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationResolver;
@@ -22,6 +25,7 @@ public final class FleetReplicationResolver implements ReplicationResolver {
 
   private final FleetOptions options;
   private final Map<List<Object>, Resolution> resolutions = new HashMap<>();
+  private final Set<String> missingInputLines = new LinkedHashSet<>();
 
   public FleetReplicationResolver(FleetOptions options) {
     this.options = options;
@@ -45,7 +49,20 @@ public final class FleetReplicationResolver implements ReplicationResolver {
             settings.failover(),
             settings.load(),
             settings.fault().count() > 1),
-        unused -> inspectConfiguration(settings).toResolution());
+        unused -> {
+          ConfigurationInspection inspection = inspectConfiguration(settings);
+          for (MissingInput input : inspection.missingInputs()) {
+            missingInputLines.add(
+                "Configuration %s: %s"
+                    .formatted(database.configuration(), input.formatRequirement()));
+          }
+          return inspection.toResolution();
+        });
+  }
+
+  /** Returns one line for each question that the files inspected so far leave open. */
+  public List<String> formatMissingInputs() {
+    return List.copyOf(missingInputLines);
   }
 
   private ConfigurationInspection inspectConfiguration(TrialSettings settings) {

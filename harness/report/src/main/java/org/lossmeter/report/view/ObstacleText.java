@@ -5,6 +5,7 @@ import static org.lossmeter.common.Numbers.formatCount;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.result.AnswerObstacle;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Forecast;
@@ -96,12 +97,7 @@ public record ObstacleText(ProfileView view) {
 
   private String describeMissingInputs() {
     return view.getServers().missingInputs().stream()
-        .map(
-            input ->
-                input.description()
-                    + " A yes needs a capture, or your statement in "
-                    + input.setting()
-                    + ".")
+        .map(MissingInput::formatRequirement)
         .collect(Collectors.joining(" "));
   }
 

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -78,6 +80,30 @@ class PostgresqlCaptureTest {
     assertThat(primary.at("/settings/patroni.maximum_lag_on_failover").asText()).isEqualTo("4321");
     assertThat(primary.at("/settings/patroni.synchronous_mode").asText()).isEqualTo("true");
     assertThat(primary.has("missing_inputs")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',true", "'persisted_settings: none',false"})
+  void dryRunNamesWhatTheFilesLeaveOpen(String statement, boolean expectedMissing)
+      throws IOException {
+    AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
+    Files.writeString(output.resolve("postgresql.conf"), "wal_level = replica\n");
+    Files.writeString(
+        output.resolve("local.yaml"),
+        "configurations: {production: {server: postgresql.conf, %s}}".formatted(statement));
+    Files.writeString(
+        output.resolve("campaign.yaml"),
+        "{faults: [kill-9], settings: {database: {type: postgresql, configuration: production}}}");
+
+    assertThat(
+            new LossmeterProcess(
+                    output, "campaign", "campaign.yaml", "--local-config=local.yaml", "--dry-run")
+                .awaitExit(0)
+                .readStdout()
+                .lines()
+                .filter(line -> line.startsWith("Configuration production: ")))
+        .hasSize(expectedMissing ? 1 : 0)
+        .allMatch(line -> line.endsWith("your statement in persisted_settings."));
   }
 
   /** The standby is listed first, and the configuration also has the cluster's files. */
