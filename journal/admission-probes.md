@@ -6,7 +6,7 @@
 that its commit waits. Nine classes told the two apart with exceptions for each step type, a query for waiting commits, heartbeats and the stated
 `failover.detection_timeout`. They stored only their conclusion, so `analyze` could not correct it. Each fix narrowed one case and opened another.
 Version 0.3.0 had four known false `zero_loss` verdicts and three needlessly inconclusive ones from this code; the files
-[bug-idle-primary-at-planned-step.md](bug-idle-primary-at-planned-step.md) and [bug-overstated-detection-timeout.md](bug-overstated-detection-timeout.md) have the history.
+[bugs/idle-primary-at-planned-step.md](bugs/idle-primary-at-planned-step.md) and [bugs/overstated-detection-timeout.md](bugs/overstated-detection-timeout.md) have the history.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Loop devices needed root, and a power cut on them was a freeze, a wait and a kill. The cluster changed in those 100 ms, so some
-counts were the injector's own; see [bug-power-cut-keeps-submitted-writes.md](bug-power-cut-keeps-submitted-writes.md). A frozen
+counts were the injector's own; see [bugs/power-cut-keeps-submitted-writes.md](bugs/power-cut-keeps-submitted-writes.md). A frozen
 image also outlived a killed agent.
 
 ## A library, or the device

@@ -3,7 +3,7 @@
 ## Problem
 
 An existing cluster is shared state that lossmeter cannot fence. A paused agent once returned during a later attempt and ran its old
-`cleanup_hook`, and that attempt was reported as `zero_loss` ([the bug](bug-stale-cleanup-hook.md)). Version 0.3.0 answered with leases.
+`cleanup_hook`, and that attempt was reported as `zero_loss` ([the bug](bugs/stale-cleanup-hook.md)). Version 0.3.0 answered with leases.
 Any agent could run a controller, so a renewal or a clean-up without the coordinator needed the approval of every agent. Later fixes
 brought that to 582 lines in seven classes and twelve agent operations, and two known issues remained. A trial stopped after 4 minutes
 if its coordinator was dead and any agent unreachable. A rebooted agent did not clean up while any agent, or every node, was unreachable.

@@ -4,7 +4,7 @@
 
 In version 0.3.0, a loss blocked another variant only if both had the same name, build and "plan". A plan was a digest of the stated
 settings, minus a growing list of those that planning had observed. Four fixes each removed one more key, and one case
-[remained](bug-restated-replication-splits-plan.md): a night that restated `replication.mode` lost writes, and a night on the same servers got a
+[remained](bugs/restated-replication-splits-plan.md): a night that restated `replication.mode` lost writes, and a night on the same servers got a
 yes. Renaming a profile, changing its rate or upgrading lossmeter also escaped a loss.
 
 ## Decision

@@ -83,4 +83,4 @@ postgresql.yaml or higher-rate.yaml. Empty cells were not run.
 | `off` | `cluster-power-cut` | 4 | | `async_replication` |
 
 A clean result under `remote_write` does not show that it is safe: its risk lasts only until the standby's next fsync
-ends, which the emulated power cut did not yet interrupt (bug-power-cut-keeps-submitted-writes.md).
+ends, which the emulated power cut did not yet interrupt (bugs/power-cut-keeps-submitted-writes.md).

@@ -14,5 +14,5 @@ A replicated `DROP` stops a MySQL applier whose `PRIVILEGE_CHECKS_USER` lacks th
 **Refusals.** Two harms could not be ruled out with what set-up saw, and set-up now refuses both by name.
 
 - No statement reveals a restricted applier without `SELECT` on `replication_applier_configuration`, so that documented grant is required.
-- The number of handshakes with a paused server [has no bound](bug-handshake-probe-hides-primary.md), and a TCP proxy makes each count toward `max_connect_errors`.
+- The number of handshakes with a paused server [has no bound](bugs/handshake-probe-hides-primary.md), and a TCP proxy makes each count toward `max_connect_errors`.
   Set-up detects a proxy by the client port that the server sees. A NAT that changes ports is refused too, although it passes resets on.

@@ -17,7 +17,7 @@ A second model read every changed or removed line of the tests in `checker/` and
 | Test | Verdict |
 |---|---|
 | `ZERO_LOSS_NEEDS_LOAD` | Weaker, and restored. Its window began at the restore's confirmation, which hid the stall of seed 1,032,673. The new requirements of a steady second and of offers stay. |
-| `FINDINGS_COVER_TRUE_LOSS` | Weaker, and [restored](bug-simulation-exemptions.md). |
+| `FINDINGS_COVER_TRUE_LOSS` | Weaker, and [restored](bugs/simulation-exemptions.md). |
 | `FINDINGS_AGREE_WITH_RESULT` | It skipped the counts of the final revision, and now checks them. |
 | `RoundsTest.olderRowsThatAPrimaryLacksCauseOneCompleteReadAndALossInItsRound` | Weaker, and restored: it checked only each round's last version. |
 | `EFFECT_LASTS_UNTIL_REACTION` | Stricter: it covers varied rounds. Seed 128,490 had taken the end of one node's apply stall for that of every stall. |
@@ -26,7 +26,7 @@ A second model read every changed or removed line of the tests in `checker/` and
 | `SimulatedWorker` | As strict. A slot without a reservation is dropped instead of skipped, as in the real worker. |
 | `PrimaryRulesTest`: `onlyTheNextTermExplainsFinishedAcksOfASilentReplica`, `markerRevealsAcksOfASilentNodeThatMayHaveBegunAnotherTenure` | One old case of each now expects no hidden tenure, rightly: one process and one election leave no term for it. New cases keep the old expectation for a skipped term and for no terms. |
 | `PrimaryRulesTest.acksOnANewConnectionRevealATenureIfAStepAllowedARestart` | As strict with retries. Without them, the markers show that every ack preceded the restart, and the boundary is checked on both sides. |
-| `PrimaryRulesTest`: `readOfADeposedPrimaryDoesNotVerifyItsSuccessor`, `deposedPrimaryIsNoNewPrimaryBeforeItsRestart` | The old tests expected a [false loss](bug-deposed-primary-read-as-new.md) or its bounds. Every input remains, with exact bounds. |
+| `PrimaryRulesTest`: `readOfADeposedPrimaryDoesNotVerifyItsSuccessor`, `deposedPrimaryIsNoNewPrimaryBeforeItsRestart` | The old tests expected a [false loss](bugs/deposed-primary-read-as-new.md) or its bounds. Every input remains, with exact bounds. |
 | `PrimaryRulesTest`: `restartIsUnverifiedWithoutAWorkersEvents`, `positionOfAResumedTenureProvesNothing` | Stricter: a second exit now leaves a node unverified, and each has a further case. |
 | `SampleRulesTest` | Stricter. A failure after the last read no longer excuses that round, and the old expectation moved to the trailing round. |
 | `LinkRulesTest`, `RoundsModel`, `MachineFailureTest` | Stricter: they need both agents' reports, follow a returned ack, and allow 10 s less. |
@@ -166,7 +166,7 @@ Another model read every changed or removed line of the tests from 611f676a to 7
 | `FaultStepsTest.promoteStepLeavesTheNextTermsToAManagerThatCannotReachTheTarget` (45141e1c) | Weaker, by intent: its term of 102 [caused a loss](terms.md). The same scenario now forbids a higher term than the election's, and distinct terms are the expected failure `promote-shares-term` |
 | `CampaignPoolTest.lossCountsAgainstTheSameServersUnderAnotherObservedReplication` (33d1ebd6) | Stricter. One row expected a false "yes", and now has other servers. That case is the expected failure `restated-mode-splits-plan` |
 | `PostgresqlDialectTest.commitLevelsOfOtherDatabasesAndRolesAreObserved` (7922414d) | Reversed with the [change that it tested](capture.md), and as strict as 611f676a. The whole observation must stay equal, for one of the three former defaults |
-| `PostgresqlReplicationTest.heartbeatIsFlushedWithoutThePrivilegeToEmitAMessage` | Weaker, by intent: the [fallback that it tested](bug-revoked-function-delays-heartbeat.md) was undone. The same set-up must now fail the heartbeat with the name of the function |
+| `PostgresqlReplicationTest.heartbeatIsFlushedWithoutThePrivilegeToEmitAMessage` | Weaker, by intent: the [fallback that it tested](bugs/revoked-function-delays-heartbeat.md) was undone. The same set-up must now fail the heartbeat with the name of the function |
 | The other changed tests, fixtures and fakes | As strict or stricter: added cases, constructor arguments, helpers, and fakes whose defaults keep their behaviour |
 
 **Pinned seeds.** 6ec81330 changed no seed, but gave at least 33 of the 40 seeds in `ShortSimulationTest` another trial or campaign. For 19 of them, the

@@ -41,4 +41,4 @@ descriptor. This costs a dependency on JNA.
 A file that is synced and then appended to returns with only the synced bytes (`ServerDirectoryTest`). Under
 `cluster-power-cut`, PostgreSQL 18.6 with `fsync=off` lost 11,190 of 13,677 acknowledged writes.
 
-`remote_write` should lose writes in that fault too, but lost none in four trials. See bug-power-cut-keeps-submitted-writes.md.
+`remote_write` should lose writes in that fault too, but lost none in four trials. See bugs/power-cut-keeps-submitted-writes.md.

@@ -130,9 +130,9 @@ loss excuses that round. Round 1's loss still makes the answer "no". Whether the
 ## Fresh seeds of 0.3.0
 
 About 190,000 trial seeds between 3,000,000 and 3,230,000, and 6,300 campaign seeds from 100,000, ran on successive builds, at up to 19 trials or 3 campaigns per CPU second. Seven failed.
-Three were defects of the controller: [3,194,743](bug-short-window-after-harness-stall.md), [3,158,498](bug-lost-successor-machine.md) and [campaign 100,295](bug-clock-offsets-after-move.md). Three were [errors of the simulation](bug-simulation-exemptions.md),
+Three were defects of the controller: [3,194,743](bugs/short-window-after-harness-stall.md), [3,158,498](bugs/lost-successor-machine.md) and [campaign 100,295](bugs/clock-offsets-after-move.md). Three were [errors of the simulation](bugs/simulation-exemptions.md),
 and in 3,060,386 the truth had not yet seen a promotion when the same event executed a write.
 
 On b054a3d7, 5,000 campaign seeds from 110,000 passed, and five of 200,000 trial seeds from 3,300,000 failed. All five were defects of the system, and are fixed:
-[3,355,248](bug-pause-during-step-delivery.md), [3,480,638](bug-pause-across-step-marker.md), [3,386,723 and 3,416,958](bug-uncovered-log-only.md), and [3,399,263](bug-findings-without-events.md).
+[3,355,248](bugs/pause-during-step-delivery.md), [3,480,638](bugs/pause-across-step-marker.md), [3,386,723 and 3,416,958](bugs/uncovered-log-only.md), and [3,399,263](bugs/findings-without-events.md).
 Only 3,000 fresh seeds, from 5,000,000, ran after those fixes.

@@ -12,7 +12,7 @@ import org.lossmeter.common.fact.ReferenceStep;
 
 /** When the rounds of a trial are due, as offsets from the start of its load. */
 public record RoundSchedule(TrialSettings settings) {
-  /** Measured at 790; see journal/bug-controller-heap-with-many-clients.md. */
+  /** Measured at 790; see journal/bugs/controller-heap-with-many-clients.md. */
   private static final long CONTROLLER_BYTES_PER_CLIENT_ROUND = 1024;
 
   private static final long MIN_STEADY_MILLIS = 1_000;

@@ -12,7 +12,7 @@ import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
 class RoleCommandsTest {
-  /** See journal/bug-controller-heap-with-many-clients.md for the measurement. */
+  /** See journal/bugs/controller-heap-with-many-clients.md for the measurement. */
   @Test
   void controllerHeapHoldsTheLargestAcceptedTrial() throws IOException {
     TrialSettings settings =

@@ -1,31 +1,0 @@
-# Reconnects to a paused MySQL server got the load's host blocked
-
-**Found by** an independent tester (a model), as a lead.
-
-**Symptom.** A hook paused an existing primary for 15 s under 200 clients. After it resumed, it refused their host until its host
-cache was flushed, and the trial was inconclusive. This needs name resolution, which is the default, and an address other than loopback.
-
-**Cause.** The kernel accepted every reconnect and cancel. The server counted each abandoned handshake toward `max_connect_errors`.
-
-**Fix.** The processes share a limit of 36 unanswered handshakes per node. Each then waits for probe connections, which end as soon
-as the node answers or is unreachable. The same trial left 36 errors and was `zero_loss`.
-
-**Second fix.** Each process also starts a probe per second, because a single one [hid a second primary](bug-handshake-probe-hides-primary.md).
-Probes that timed out or outlived the trial were counted too, and each timeout reset the limit. Probes and administrative connections now
-have `SO_LINGER` 0 until their handshake ends. The server cannot get the address of a reset connection, so it charges no host.
-
-| Pause beyond the trial's end, 100 clients | Aborted connections | Of those, without an address | Host |
-|---|---|---|---|
-| MariaDB, 60 s of load, before | 127 | 0 | Blocked |
-| MySQL, 60 s, before | 98 | 0 | 2 errors below the limit |
-| MariaDB, 150 s, after | 194 | 169 | Connects |
-| MySQL, 60 s, after | 99 | 75 | Connects |
-
-**Cost.** Without link faults, administrative connections to an existing cluster bypass the relay.
-
-**What set-up now [refuses](probe-data-on-existing-clusters.md)**, by reading and not measured. A TCP proxy that turns a reset into an orderly close makes every
-probe count again. Only a new connection distinguishes a paused server from one that has returned, so their number has no bound. With link
-faults, lossmeter's relay is such a proxy for the handshakes within the limit, which add up if further attempts start during the pause.
-
-**Tests.** `MysqlConnectorTest`. `abandonedHandshakeEndsWithAReset` failed without the second fix, as did a first version of
-`probeThatTimesOutAdmitsNoFurtherHandshake` that imitated the driver.
