@@ -3,6 +3,7 @@ package org.lossmeter.result;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,6 +31,7 @@ import org.lossmeter.recording.cause.LossCause;
  * @param observedSetup null if the replication was not observed
  * @param promotionObstacles the failover tool's own reasons, if it promoted no node
  */
+@RecordBuilder
 public record Diagnosis(
     List<@Nullable Long> writeDowntimeMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -44,7 +46,8 @@ public record Diagnosis(
     @Nullable String localConfigurationFile,
     @Nullable ObservedSetup observedSetup,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> promotionObstacles) {
+        List<String> promotionObstacles)
+    implements DiagnosisBuilder.With {
   /** The label of an attempt that holds {@code localConfigurationFile}. */
   public static final String LOCAL_CONFIGURATION_LABEL = "local_config";
 

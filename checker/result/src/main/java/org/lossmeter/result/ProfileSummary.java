@@ -46,6 +46,13 @@ public record ProfileSummary(
     return findings.stream().anyMatch(finding -> finding.kind() == kind);
   }
 
+  /** Returns the trials with the settings of {@code row}. */
+  public List<TrialSummary> listTrials(CampaignRow row) {
+    return trials.stream()
+        .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
+        .toList();
+  }
+
   public List<AttemptSummary> listAttempts() {
     return TrialSummary.listAttempts(trials);
   }

@@ -1,15 +1,25 @@
 package org.lossmeter.cli;
 
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.report.view.ThresholdText;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignSeal;
+import org.lossmeter.result.Threshold;
+import org.lossmeter.result.ThresholdCheck;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.ThresholdRules;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
@@ -17,6 +27,8 @@ import picocli.CommandLine.Option;
 final class AnswerOptionsMixin {
   /** A nightly job that runs nothing must not pass on an earlier night's answer. */
   private static final Duration MAX_SEAL_AGE = Duration.ofHours(24);
+
+  private static final Pattern PERCENTAGE = Pattern.compile("([0-9]*\\.?[0-9]+)%");
 
   private enum RequiredAnswer {
     YES
@@ -36,7 +48,57 @@ final class AnswerOptionsMixin {
           "Allow a yes without this unsealed or uncollected campaign. Its known losses still count.")
   List<String> excludedIds = new ArrayList<>();
 
+  @Option(
+      names = "--bound",
+      paramLabel = "PERCENT",
+      description =
+          "The target for the 95%% bound on the share of failovers that lose writes. Default: 1%%.")
+  @Nullable String bound;
+
+  @Option(
+      names = "--threshold",
+      paramLabel = "METRIC=LIMIT",
+      split = ",",
+      converter = ThresholdConverter.class,
+      description =
+          "Exit with 5 instead of 0 if a profile under test exceeds LIMIT under any fault, as in downtime_p99=10s or latency_p50=5ms.")
+  List<Threshold> thresholds = new ArrayList<>();
+
+  /** Returns null without {@code --bound}. */
+  @Nullable Double parseBound() {
+    if (bound == null) {
+      return null;
+    }
+    Matcher matcher = PERCENTAGE.matcher(bound);
+    double probability =
+        matcher.matches() ? new BigDecimal(matcher.group(1)).movePointLeft(2).doubleValue() : 0;
+    if (probability < Answer.MIN_TARGET || probability >= 1) {
+      throw new UsageException(
+          "--bound is '"
+              + bound
+              + "'; expected a percentage from "
+              + Phrases.formatPercent(Answer.MIN_TARGET)
+              + " to below 100%, such as 1%");
+    }
+    return probability;
+  }
+
+  /** Also prints the result of each threshold to stderr. */
   int decideExitCode(CampaignResult result) {
+    int exitCode = decideAnswerExitCode(result);
+    if (thresholds.isEmpty()) {
+      return exitCode;
+    }
+    List<ThresholdCheck> checks =
+        ThresholdRules.checkThresholds(
+            result.describeProfiles().stream().map(ProfileView::getProfile).toList(), thresholds);
+    checks.stream().map(ThresholdText::describeCheck).forEach(System.err::println);
+    return exitCode == ExitCode.OK && !checks.stream().allMatch(ThresholdCheck::passed)
+        ? VerdictExitCode.of(Verdict.INCONCLUSIVE)
+        : exitCode;
+  }
+
+  private int decideAnswerExitCode(CampaignResult result) {
     int verdictCode = VerdictExitCode.of(result.verdict());
     if (requiredAnswer == null) {
       return verdictCode;

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.coordinator.campaign.CampaignGoal;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.coordinator.fleet.FleetReplicationResolver;
@@ -66,6 +67,12 @@ final class CampaignCommand implements Callable<Integer> {
       description = "Run at most this many trials at once. Default: as many as fit.")
   int maxParallel = Integer.MAX_VALUE;
 
+  @Option(
+      names = "--until-answer",
+      description =
+          "Instead of the file's repeats, run the trials that each profile lacks for a yes or a no.")
+  boolean untilAnswer;
+
   @Option(names = "--dry-run", description = "Print the cores, disk and hours needed; run nothing.")
   boolean dryRun;
 
@@ -101,7 +108,8 @@ final class CampaignCommand implements Callable<Integer> {
     return new CampaignRun(
         settings,
         runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
-        new CampaignLimits(maxParallel, deadline));
+        new CampaignLimits(maxParallel, deadline),
+        new CampaignGoal(untilAnswer, answerOptions.parseBound()));
   }
 
   private int printResult(CampaignResult result, Path directory) {

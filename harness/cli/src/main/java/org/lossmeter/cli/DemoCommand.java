@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.coordinator.campaign.CampaignGoal;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.coordinator.fleet.FleetOptions;
@@ -64,7 +65,7 @@ final class DemoCommand implements Callable<Integer> {
             cancellation,
             spec.commandLine().getErr()::println);
     CampaignResult result =
-        new CampaignRun(loadCampaign(), options, CampaignLimits.NONE)
+        new CampaignRun(loadCampaign(), options, CampaignLimits.NONE, CampaignGoal.DEFAULT)
             .runCampaign(
                 new CampaignRequest(/* campaignId= */ null, /* resume= */ false, List.of()));
     ResultPrinter.printSummary(spec, CampaignText.format(result), directory);

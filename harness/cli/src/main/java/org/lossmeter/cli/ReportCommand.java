@@ -3,18 +3,16 @@ package org.lossmeter.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,6 @@ import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ReportFormat;
 import org.lossmeter.report.Verification;
-import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.Answer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,8 +44,6 @@ import picocli.CommandLine.Parameters;
       "Verifies each campaign, then pools attempts that have identical settings, servers and builds."
     })
 final class ReportCommand implements Callable<Integer> {
-  private static final Pattern PERCENTAGE = Pattern.compile("([0-9]*\\.?[0-9]+)%");
-
   @Parameters(
       paramLabel = "DIR",
       arity = "1..*",
@@ -68,18 +63,12 @@ final class ReportCommand implements Callable<Integer> {
       description = "Also writes every format into this directory, replacing an earlier report.")
   @Nullable Path outputDirectory;
 
-  @Option(
-      names = "--bound",
-      paramLabel = "PERCENT",
-      defaultValue = "1%",
-      description = "The target for the 95%% bound on the share of failovers that lose writes.")
-  String bound;
-
   @Mixin AnswerOptionsMixin answerOptions;
 
   @Override
   public Integer call() throws IOException {
-    double targetBound = parseBound();
+    double targetBound =
+        Objects.requireNonNullElse(answerOptions.parseBound(), Answer.DEFAULT_TARGET);
     if (outputDirectory != null) {
       checkOutputDirectory(outputDirectory);
     }
@@ -156,21 +145,6 @@ final class ReportCommand implements Callable<Integer> {
                         || Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON)))
             .toList();
     return directories.isEmpty() ? campaignDirectories : directories;
-  }
-
-  private double parseBound() {
-    Matcher matcher = PERCENTAGE.matcher(bound);
-    double probability =
-        matcher.matches() ? new BigDecimal(matcher.group(1)).movePointLeft(2).doubleValue() : 0;
-    if (probability < Answer.MIN_TARGET || probability >= 1) {
-      throw new UsageException(
-          "--bound is '"
-              + bound
-              + "'; expected a percentage from "
-              + Phrases.formatPercent(Answer.MIN_TARGET)
-              + " to below 100%, such as 1%");
-    }
-    return probability;
   }
 
   /** Accepts a new or empty directory, or one that holds only an earlier report. */

@@ -17,6 +17,7 @@ import org.lossmeter.coordinator.attempt.AttemptContext;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.campaign.CampaignContext;
 import org.lossmeter.coordinator.campaign.CampaignEstimate;
+import org.lossmeter.coordinator.campaign.CampaignGoal;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignLookup;
@@ -44,9 +45,12 @@ public final class CampaignRun {
 
   private final RunOptions options;
   private final CampaignLimits limits;
+  private final CampaignGoal goal;
   private final Path directory;
 
-  public CampaignRun(CampaignSettings settings, RunOptions options, CampaignLimits limits) {
+  public CampaignRun(
+      CampaignSettings settings, RunOptions options, CampaignLimits limits, CampaignGoal goal) {
+    this.goal = goal;
     this.settings = settings;
     this.plan = CampaignPlan.of(settings);
     this.options = options;
@@ -59,6 +63,7 @@ public final class CampaignRun {
 
   /** Describes the cores, disk and time needed. Starts no server and keeps no file. */
   public List<String> estimateCampaign() throws IOException {
+    CampaignPlan expectedPlan = plan.withGoal(goal).addLackingTrials();
     plan.listRowSettings().forEach(Adapters::validateSettings);
     Preflight.warnOfUnreadFiles(plan.listRowSettings(), options.log());
     if (options.fleet().isLocal()) {
@@ -66,11 +71,13 @@ public final class CampaignRun {
           .forEach(
               row ->
                   Adapters.find(row.database().type()).createNodeLauncher().checkDiskFaults(row));
-      return new CampaignEstimate(plan, List.of(Fleet.measureLocalMachine(directory)), limits)
+      return new CampaignEstimate(
+              expectedPlan, List.of(Fleet.measureLocalMachine(directory)), limits)
           .formatLines();
     }
     try (Fleet fleet = options.openFleet()) {
-      return new CampaignEstimate(plan, fleet.listAvailableMachines(), limits).formatLines();
+      return new CampaignEstimate(expectedPlan, fleet.listAvailableMachines(), limits)
+          .formatLines();
     }
   }
 
@@ -82,14 +89,16 @@ public final class CampaignRun {
   public CampaignResult runCampaign(CampaignRequest request)
       throws IOException, InterruptedException {
     String planDigest = plan.computeDigest();
-    Preflight.checkSettings(plan.listRowSettings(), options.fleet());
+    Preflight.checkSettings(plan.withGoal(goal).listRowSettings(), options.fleet());
     checkOutputDirectory(request, planDigest);
     OutputLock lock = OutputLock.acquire(directory);
     try (lock) {
       CampaignIdentity fresh =
-          request.campaignId() == null
-              ? CampaignIdentity.generate(planDigest, settings.chooseSeed())
-              : CampaignIdentity.create(request.campaignId(), planDigest, settings.chooseSeed());
+          (request.campaignId() == null
+                  ? CampaignIdentity.generate(planDigest, settings.chooseSeed())
+                  : CampaignIdentity.create(
+                      request.campaignId(), planDigest, settings.chooseSeed()))
+              .withGoal(goal);
       Optional<CampaignIdentity> known = CampaignIdentity.readFrom(directory);
       CampaignManifest initialManifest = null;
       if (known.isEmpty() && options.fleet().isLocal()) {
@@ -104,7 +113,8 @@ public final class CampaignRun {
         if (known.isEmpty() && !fleet.isLocal() && request.campaignId() != null) {
           known = CampaignLookup.findCampaign(fleet, fresh, stored);
         }
-        CampaignIdentity identity = known.orElse(fresh);
+        CampaignIdentity identity =
+            known.map(own -> own.withGoal(own.goal().applyRequest(goal))).orElse(fresh);
         StoredAttempt.requireInactive(stored.stream().filter(Predicate.not(identity::ownsAttempt)));
         ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
         if (known.isPresent()) {
@@ -169,7 +179,9 @@ public final class CampaignRun {
                 options.log()),
             new DataRetention(options.keepData(), options.dataBudgetBytes()));
     return new CampaignScheduler(
-            context, CampaignPlan.of(settings.withSeed(identity.seed())), limits)
+            context,
+            CampaignPlan.of(settings.withSeed(identity.seed())).withGoal(identity.goal()),
+            limits)
         .runTrials();
   }
 

@@ -8,21 +8,29 @@ import java.util.Map;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.CampaignInput;
 import org.lossmeter.settings.TrialSettings;
 
 /** Collects a campaign's planned trials and finished attempts. Thread-safe; performs no I/O. */
 public final class CampaignBuilder {
   private final CampaignInfo campaign;
+  private final double targetBound;
   private final Map<String, JsonNode> settingsByDigest = new HashMap<>();
   private final Map<TrialSettings, String> digestsBySettings = new HashMap<>();
   private final Map<String, TrialSummary> trialsById = new LinkedHashMap<>();
 
   /** The ID and the start of {@code campaign} must stay the same when it is resumed. */
   public CampaignBuilder(CampaignInfo campaign) {
+    this(campaign, Answer.DEFAULT_TARGET);
+  }
+
+  public CampaignBuilder(CampaignInfo campaign, double targetBound) {
     this.campaign = campaign;
+    this.targetBound = targetBound;
   }
 
   /** Plans a trial. Rows appear in the order of their first trial. */
@@ -67,7 +75,19 @@ public final class CampaignBuilder {
    * attempt.
    */
   public synchronized CampaignResult build() {
-    return CampaignResult.of(List.of(campaign), settingsByDigest, List.copyOf(trialsById.values()));
+    return CampaignResult.of(
+        List.of(campaign), settingsByDigest, List.copyOf(trialsById.values()), targetBound);
+  }
+
+  /** Returns what the checker reads of the result so far, without wording that result. */
+  public synchronized CampaignInput buildInput() {
+    List<TrialSummary> trials = List.copyOf(trialsById.values());
+    return CampaignResult.createInput(
+        List.of(campaign),
+        CampaignScopes.findScope(List.of(campaign), trials),
+        Map.copyOf(settingsByDigest),
+        trials,
+        targetBound);
   }
 
   private String addSettings(TrialSettings settings) {

@@ -133,7 +133,7 @@ public record CampaignResult(
         trials);
   }
 
-  private static CampaignInput createInput(
+  static CampaignInput createInput(
       List<CampaignInfo> campaigns,
       CampaignScope scope,
       Map<String, JsonNode> settings,

@@ -23,7 +23,7 @@ import org.yaml.snakeyaml.nodes.Tag;
  * same trials.
  */
 public final class CampaignLoader {
-  private static final int MAX_TRIALS = 100_000;
+  public static final int MAX_TRIALS = 100_000;
   private static final int MAX_FAULTS = 1_000;
   private static final String PROFILE_FIELD = "(?:settings|faults|repeats|expect)(?:\\..+)?";
   private static final Pattern DOTTED_PROFILE = Pattern.compile("(.+?)\\.(" + PROFILE_FIELD + ")");

@@ -35,11 +35,12 @@ record ForecastRules(
   }
 
   private RoundSample sampleRounds(CampaignRow row) {
-    return RowRules.sampleRounds(listTrials(row), row.countAssumedLosses());
+    return RowRules.sampleRounds(profile.listTrials(row), row.countAssumedLosses());
   }
 
   private Forecast.Row forecastFailovers(CampaignRow row) {
-    return forecastRow(row, RowRules.sampleFailovers(listTrials(row), row.countAssumedLosses()));
+    return forecastRow(
+        row, RowRules.sampleFailovers(profile.listTrials(row), row.countAssumedLosses()));
   }
 
   /** A row without a clean round is expected to have trials of the planned length. */
@@ -74,19 +75,13 @@ record ForecastRules(
 
   /** A later night is expected to skip as many trials as those that have ended. */
   private long countNights(CampaignRow row, Forecast.Row need) {
-    List<TrialSummary> trials = listTrials(row);
+    List<TrialSummary> trials = profile.listTrials(row);
     int startedCount = Lists.countMatches(trials, trial -> !trial.attempts().isEmpty());
     int expectedCount =
         Lists.countMatches(trials, trial -> trial.pending() || !trial.attempts().isEmpty());
     return divideRoundingUp(
         need.roundCount() * startedCount * TrialSummary.listCampaignIds(profile.trials()).size(),
         Math.max(1L, expectedCount) * row.totals().countConclusive());
-  }
-
-  private List<TrialSummary> listTrials(CampaignRow row) {
-    return profile.trials().stream()
-        .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
-        .toList();
   }
 
   private static long divideRoundingUp(long dividend, long divisor) {

@@ -78,6 +78,7 @@ final class CampaignModel {
     ServerSummary servers = SERVERS;
     CalibrationOutcome.Status calibration;
     ReplicationObservation replication;
+    Diagnosis diagnosis = Diagnosis.NONE;
 
     void loseWrites() {
       verdict = Verdict.LOSS;
@@ -166,7 +167,7 @@ final class CampaignModel {
               servers,
               serversChanged),
           replication == null
-              ? Diagnosis.NONE
+              ? diagnosis
               : new Diagnosis(
                   List.of(),
                   List.of(),
@@ -233,22 +234,25 @@ final class CampaignModel {
   }
 
   CampaignAssessment evaluateCampaign() {
+    return CampaignEvaluator.evaluateCampaign(createInput());
+  }
+
+  CampaignInput createInput() {
     List<String> faults = trials.stream().map(TrialSummary::fault).distinct().toList();
-    return CampaignEvaluator.evaluateCampaign(
-        new CampaignInput(
-            trials,
-            settingsByDigest,
-            Set.of("kill-9", "pause"),
-            trials.stream()
-                .map(TrialSummary::campaignId)
-                .distinct()
-                .map(
-                    id ->
-                        new CampaignInput.Assumptions(
-                            id, correlation, acceptUnproven.getOrDefault(id, faults)))
-                .toList(),
-            scope,
-            targetBound));
+    return new CampaignInput(
+        trials,
+        settingsByDigest,
+        Set.of("kill-9", "pause"),
+        trials.stream()
+            .map(TrialSummary::campaignId)
+            .distinct()
+            .map(
+                id ->
+                    new CampaignInput.Assumptions(
+                        id, correlation, acceptUnproven.getOrDefault(id, faults)))
+            .toList(),
+        scope,
+        targetBound);
   }
 
   List<ProfileSummary> listProfiles() {

@@ -14,6 +14,10 @@ public record AttemptContext(
     LocalConfiguration localConfiguration,
     Cancellation cancellation,
     Consumer<String> log) {
+  public AttemptContext withCancellation(Cancellation other) {
+    return new AttemptContext(fleet, localConfiguration, other, log);
+  }
+
   public AttemptContext withLogPrefix(String prefix) {
     return new AttemptContext(
         fleet, localConfiguration, cancellation, line -> log.accept(prefix + line));

@@ -33,6 +33,17 @@ public final class Cancellation {
     latch.countDown();
   }
 
+  /** Returns a cancellation that follows this one, and can also be cancelled alone. */
+  public Cancellation createChild() {
+    Cancellation child = new Cancellation();
+    Runnable forward = () -> child.cancel(getCause(), getRemainingGracePeriod());
+    addListener(forward);
+    if (request.get() != null) {
+      forward.run();
+    }
+    return child;
+  }
+
   public boolean isCancelled() {
     return latch.getCount() == 0;
   }

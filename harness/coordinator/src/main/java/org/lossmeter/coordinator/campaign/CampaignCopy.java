@@ -71,7 +71,7 @@ public record CampaignCopy(
                           : countsUnpublishedAttempts(later, published, trialKeys));
       trials.add(trial.withPending(trial.pending() && !resolved));
     }
-    return CampaignResult.of(result.campaigns(), result.settings(), trials);
+    return result.withTrials(trials);
   }
 
   /** Another resumed copy of the campaign may never have known the attempts of {@code keys}. */

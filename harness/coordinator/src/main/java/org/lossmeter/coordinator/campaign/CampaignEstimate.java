@@ -1,7 +1,6 @@
 package org.lossmeter.coordinator.campaign;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,7 +19,6 @@ import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.coordinator.placement.Resources;
 import org.lossmeter.report.CampaignBuilder;
-import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.view.PlanForecast;
 
@@ -77,9 +75,7 @@ public final class CampaignEstimate {
   }
 
   private CampaignResult buildPlannedResult() {
-    CampaignBuilder builder =
-        new CampaignBuilder(
-            new CampaignInfo("planned", Instant.EPOCH.toString(), plan.answerSettings()));
+    CampaignBuilder builder = plan.createDraftBuilder();
     for (CampaignTrial trial : plan.trials()) {
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
     }

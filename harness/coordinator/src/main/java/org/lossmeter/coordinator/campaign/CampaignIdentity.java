@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
@@ -18,7 +20,8 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
  * @param startedAt an ISO 8601 instant, in whole seconds
  * @param planDigest see {@link CampaignPlan#computeDigest()}
  */
-public record CampaignIdentity(String campaignId, String startedAt, String planDigest, long seed) {
+public record CampaignIdentity(
+    String campaignId, String startedAt, String planDigest, long seed, CampaignGoal goal) {
   static final String FILE_NAME = "identity.json";
   private static final String ID_LABEL = CampaignManifest.ID_LABEL;
   private static final String STARTED_AT_LABEL = "campaign_started_at";
@@ -27,6 +30,10 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
 
   /** Precedes the suffix of an ID that another fleet's campaign already had. */
   private static final String SUFFIX_SEPARATOR = "@";
+
+  public CampaignIdentity {
+    goal = Objects.requireNonNullElse(goal, CampaignGoal.DEFAULT);
+  }
 
   /** Returns whether {@code --id requestedId} may mean the campaign {@code campaignId}. */
   public static boolean matchesRequest(String campaignId, String requestedId) {
@@ -39,7 +46,11 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
 
   public static CampaignIdentity create(String campaignId, String planDigest, long seed) {
     return new CampaignIdentity(
-        campaignId, Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(), planDigest, seed);
+        campaignId,
+        Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+        planDigest,
+        seed,
+        CampaignGoal.DEFAULT);
   }
 
   public static Optional<CampaignIdentity> readFrom(Path campaignDirectory) throws IOException {
@@ -75,7 +86,11 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   }
 
   CampaignIdentity withCampaignId(String otherId) {
-    return new CampaignIdentity(otherId, startedAt, planDigest, seed);
+    return new CampaignIdentity(otherId, startedAt, planDigest, seed, goal);
+  }
+
+  public CampaignIdentity withGoal(CampaignGoal otherGoal) {
+    return new CampaignIdentity(campaignId, startedAt, planDigest, seed, otherGoal);
   }
 
   CampaignManifest createManifest() {
@@ -83,15 +98,12 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
   }
 
   Map<String, String> toLabels() {
-    return Map.of(
-        ID_LABEL,
-        campaignId,
-        STARTED_AT_LABEL,
-        startedAt,
-        PLAN_LABEL,
-        planDigest,
-        SEED_LABEL,
-        Long.toString(seed));
+    Map<String, String> labels = new HashMap<>(goal.toLabels());
+    labels.put(ID_LABEL, campaignId);
+    labels.put(STARTED_AT_LABEL, startedAt);
+    labels.put(PLAN_LABEL, planDigest);
+    labels.put(SEED_LABEL, Long.toString(seed));
+    return labels;
   }
 
   public static CampaignIdentity parseLabels(Map<String, String> labels) {
@@ -99,6 +111,7 @@ public record CampaignIdentity(String campaignId, String startedAt, String planD
         labels.getOrDefault(ID_LABEL, ""),
         labels.getOrDefault(STARTED_AT_LABEL, ""),
         labels.getOrDefault(PLAN_LABEL, ""),
-        Long.parseLong(labels.getOrDefault(SEED_LABEL, "0")));
+        Long.parseLong(labels.getOrDefault(SEED_LABEL, "0")),
+        CampaignGoal.parseLabels(labels));
   }
 }

@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.campaign;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +9,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.Lists;
 import org.lossmeter.common.Sha256;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.report.CampaignBuilder;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.settings.AnswerSettings;
 import org.lossmeter.settings.CampaignSettings;
@@ -21,10 +26,14 @@ import org.lossmeter.settings.TrialSettings;
  * any of them repeats, so that a campaign that is cut short has evidence for every row.
  */
 public record CampaignPlan(
-    List<CampaignTrial> trials, int maxReruns, AnswerSettings answerSettings) {
+    List<CampaignTrial> trials, int maxReruns, AnswerSettings answerSettings, CampaignGoal goal) {
   private static final int MAX_NAME_LENGTH = 60;
 
   private record RowKey(String profile, TrialSettings unseededSettings) {}
+
+  public CampaignPlan(List<CampaignTrial> trials, int maxReruns, AnswerSettings answerSettings) {
+    this(trials, maxReruns, answerSettings, CampaignGoal.DEFAULT);
+  }
 
   public static CampaignPlan of(CampaignSettings campaign) {
     Map<RowKey, Integer> repeatCounts = new HashMap<>();
@@ -48,6 +57,41 @@ public record CampaignPlan(
       }
     }
     return new CampaignPlan(trials, campaign.maxReruns(), campaign.answerSettings());
+  }
+
+  /**
+   * With {@code untilAnswer}, the result plans only the first trial of each profile and fault.
+   *
+   * @throws UsageException if no profile could then get an answer
+   */
+  public CampaignPlan withGoal(CampaignGoal newGoal) {
+    if (!newGoal.untilAnswer()) {
+      return new CampaignPlan(trials, maxReruns, answerSettings, newGoal);
+    }
+    if (trials.stream().noneMatch(trial -> trial.expectation() == Expectation.ZERO_LOSS)) {
+      throw new UsageException(
+          "--until-answer needs a profile under test, but every profile is a control or a calibration");
+    }
+    List<CampaignTrial> firstTrials =
+        Lists.groupBy(trials, trial -> new RowKey(trial.profile(), trial.settings().withSeed(0)))
+            .values()
+            .stream()
+            .map(row -> row.get(0))
+            .toList();
+    return new CampaignPlan(firstTrials, maxReruns, answerSettings, newGoal);
+  }
+
+  /** Returns the trials that the goal takes if every round is clean and every control loses. */
+  public CampaignPlan addLackingTrials() {
+    return new CampaignPlan(
+        new TrialQueue(this).listUnfinishedTrials(), maxReruns, answerSettings, goal);
+  }
+
+  /** Returns a builder with no trial, for a result that only steers or forecasts. */
+  CampaignBuilder createDraftBuilder() {
+    return new CampaignBuilder(
+        new CampaignInfo("planned", Instant.EPOCH.toString(), answerSettings),
+        goal.resolveTargetBound());
   }
 
   /** Identifies the trials and the build. Only a campaign with the same digest can be resumed. */

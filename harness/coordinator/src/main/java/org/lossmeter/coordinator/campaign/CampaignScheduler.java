@@ -103,6 +103,7 @@ public final class CampaignScheduler {
             .cancel("a lack of reachable machines with free memory and disk", Duration.ZERO);
       }
       publisher.publishProgress(getElapsed());
+      running.cancelStoppedProfiles();
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
       while (completion.isPresent()) {
         concurrency.recordCompletion(running.countAttempts() + 1, completion.get().isDegraded());

@@ -56,9 +56,7 @@ public record CampaignSnapshot(
     }
     List<TrialSummary> trials = List.copyOf(collector.trialsById.values());
     CampaignResult result =
-        trials.equals(published.trials())
-            ? published
-            : CampaignResult.of(published.campaigns(), published.settings(), trials);
+        trials.equals(published.trials()) ? published : published.withTrials(trials);
     return new CampaignSnapshot(
         published, result, running, collector.omissions, collector.problems);
   }
@@ -133,7 +131,7 @@ public record CampaignSnapshot(
         AttemptInfo info,
         @Nullable AttemptSummary findings,
         @Nullable AttemptSummary recorded) {
-      TrialSummary trial = trialsById.get(AttemptKey.findTrialId(info));
+      TrialSummary trial = findTrial(AttemptKey.findTrialId(info));
       if (trial == null
           || !trial.campaignId().equals(CampaignIdentity.parseLabels(info.labels()).campaignId())) {
         problems.add(name + ": the attempt belongs to another campaign");
@@ -159,6 +157,15 @@ public record CampaignSnapshot(
       trialsById.put(
           trial.trialId(),
           Pooling.mergeCopies(List.of(trial.withAttempts(attempts).withPending(true))).get(0));
+    }
+
+    /** A trial that {@code --until-answer} added may be newer than {@code campaign.json}. */
+    private @Nullable TrialSummary findTrial(@Nullable String trialId) {
+      if (trialId == null || trialsById.containsKey(trialId)) {
+        return trialsById.get(trialId);
+      }
+      TrialSummary first = trialsById.get(CampaignTrial.parseFirstId(trialId));
+      return first == null ? null : first.withTrialId(trialId).withAttempts(List.of());
     }
 
     /**

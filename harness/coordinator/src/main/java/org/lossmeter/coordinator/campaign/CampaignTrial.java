@@ -2,6 +2,7 @@ package org.lossmeter.coordinator.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.BuildInfo;
@@ -26,6 +27,32 @@ public record CampaignTrial(
     Expectation expectation,
     TrialSettings settings,
     @Nullable Long autoRateLimit) {
+
+  /** No planned trial's ID contains it. */
+  private static final char REPEAT_SEPARATOR = '.';
+
+  /** Returns the ID of the trial that {@code trialId} repeats, or else {@code trialId}. */
+  static String parseFirstId(String trialId) {
+    int index = trialId.indexOf(REPEAT_SEPARATOR);
+    return index < 0 ? trialId : trialId.substring(0, index);
+  }
+
+  /** Returns the ID of a trial that {@code --until-answer} adds. {@code number} counts from 2. */
+  String formatRepeatId(int number) {
+    return String.format(Locale.ROOT, "%s%s%04d", id, REPEAT_SEPARATOR, number);
+  }
+
+  /**
+   * Returns the added trial {@code repeatId}, which differs from this one only in its seed. Every
+   * coordinator of the campaign derives the same one.
+   */
+  CampaignTrial createRepeat(String repeatId) {
+    int number = Integer.parseInt(repeatId.substring(id.length() + 1));
+    long seed =
+        new SplittableRandom(settings.seed() - number).nextLong(CampaignSettings.SEED_BOUND);
+    return new CampaignTrial(
+        repeatId, profile, expectation, settings.withSeed(seed), autoRateLimit);
+  }
 
   CampaignTrial withRate(long measuredRate) {
     return new CampaignTrial(

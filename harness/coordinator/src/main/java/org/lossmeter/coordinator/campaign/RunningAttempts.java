@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.AttemptRunner;
+import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -26,6 +28,7 @@ import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.SummaryCache;
+import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
@@ -48,6 +51,7 @@ final class RunningAttempts implements AutoCloseable {
   private final CampaignContext context;
   private final TrialQueue queue;
   private final Map<AttemptKey, AttemptRunner> runners = new TreeMap<>(AttemptKey.ORDER);
+  private final Map<String, Cancellation> cancellationsByProfile = new HashMap<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final CompletionService<Completion> completions =
       new ExecutorCompletionService<>(executor);
@@ -118,6 +122,20 @@ final class RunningAttempts implements AutoCloseable {
         });
   }
 
+  /** Ends the attempts of {@link TrialQueue#listStoppedProfiles} after their current rounds. */
+  void cancelStoppedProfiles() {
+    for (String profile : queue.listStoppedProfiles()) {
+      Cancellation cancellation = cancellationsByProfile.remove(profile);
+      if (cancellation != null) {
+        context.logLine(
+            "Profile "
+                + Phrases.replaceUnprintable(profile)
+                + " lost a write, so it runs no further round.");
+        cancellation.cancel("its profile's first loss", CampaignLimits.MAX_GRACE_PERIOD);
+      }
+    }
+  }
+
   /** Waits up to {@code timeout} for an attempt to end, and records its result in the queue. */
   Optional<Completion> awaitCompletion(Duration timeout) throws IOException, InterruptedException {
     Future<Completion> future = completions.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
@@ -157,9 +175,15 @@ final class RunningAttempts implements AutoCloseable {
     Path directory = key.resolveDirectory(context.directory());
     CampaignTrial trial = queue.getTrial(key.trialId());
     boolean lossExpected = trial.expectation() != Expectation.ZERO_LOSS;
+    Cancellation cancellation =
+        cancellationsByProfile.computeIfAbsent(
+            trial.profile(), profile -> context.getCancellation().createChild());
     AttemptRunner runner =
         new AttemptRunner(
-            context.attempts().withLogPrefix(key.trialId() + ": "), directory, info, placement);
+            context.attempts().withCancellation(cancellation).withLogPrefix(key.trialId() + ": "),
+            directory,
+            info,
+            placement);
     Runnable release = context.getFleet().getReservations().reserveResources(placement);
     runners.put(key, runner);
     queue.recordStart(key);

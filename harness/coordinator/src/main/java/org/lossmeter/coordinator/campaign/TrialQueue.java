@@ -12,8 +12,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignInfo;
@@ -24,6 +27,8 @@ import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.Fingerprints;
+import org.lossmeter.rules.campaign.ShortfallRules;
+import org.lossmeter.settings.CampaignLoader;
 
 /**
  * Derives which trials still need an attempt from the attempts that have started and finished. A
@@ -32,6 +37,9 @@ import org.lossmeter.rules.campaign.Fingerprints;
 final class TrialQueue {
   /** How often a trial that was degraded before its fault queues again without using a rerun. */
   static final int MAX_REQUEUE_COUNT = 3;
+
+  /** Bounds the work of each listing. Later ones return the further trials that a row lacks. */
+  private static final int MAX_LISTED_REPEAT_COUNT = 100;
 
   private static final class Entry {
     final CampaignTrial trial;
@@ -50,13 +58,16 @@ final class TrialQueue {
   private final MeasuredRates rates = new MeasuredRates();
   private final KnownFindings findings = new KnownFindings();
   private final Set<Fingerprint> testedFingerprints = new HashSet<>();
-  private final int maxReruns;
+  private final CampaignPlan plan;
+
+  /** By the ID of each row's first trial; null if a result has arrived since they were computed. */
+  private @Nullable Map<String, Long> shortfalls;
 
   private List<Endpoint> unlistedAgents = List.of();
 
   TrialQueue(CampaignPlan plan) {
     plan.trials().forEach(trial -> entries.put(trial.id(), new Entry(trial)));
-    this.maxReruns = plan.maxReruns();
+    this.plan = plan;
   }
 
   CampaignTrial getTrial(String trialId) {
@@ -70,23 +81,103 @@ final class TrialQueue {
   List<CampaignTrial> listQueuedTrials() {
     Set<String> busyProfiles = new HashSet<>(runningProfiles.values());
     List<CampaignTrial> trials = new ArrayList<>();
-    for (Entry entry : entries.values()) {
-      if (isQueued(entry)) {
-        CampaignTrial trial = rates.applyRate(entry.trial);
-        if (!trial.settings().load().autoRate() || busyProfiles.add(trial.profile())) {
-          trials.add(trial);
-        }
+    for (CampaignTrial queued : listQueuedTrials(MAX_LISTED_REPEAT_COUNT)) {
+      CampaignTrial trial = rates.applyRate(queued);
+      if (!trial.settings().load().autoRate() || busyProfiles.add(trial.profile())) {
+        trials.add(trial);
       }
     }
     return trials;
   }
 
-  int countQueuedTrials() {
-    return (int) entries.values().stream().filter(TrialQueue::isQueued).count();
+  /** Returns every trial that is expected to start, with its planned rate. */
+  List<CampaignTrial> listUnfinishedTrials() {
+    return listQueuedTrials(Integer.MAX_VALUE);
   }
 
+  /** Returns the queued entries, and then up to {@code maxRepeatCount} new trials for each row. */
+  private List<CampaignTrial> listQueuedTrials(int maxRepeatCount) {
+    List<CampaignTrial> trials = new ArrayList<>();
+    listQueuedEntries().forEach(entry -> trials.add(entry.trial));
+    // The rows take turns, so that a campaign that is cut short has evidence for each.
+    NavigableMap<Integer, List<CampaignTrial>> repeatsByNumber = new TreeMap<>();
+    countLackingRepeats()
+        .forEach(
+            (firstId, count) -> {
+              CampaignTrial first = getTrial(firstId);
+              IntStream.iterate(2, number -> number + 1)
+                  .filter(number -> !entries.containsKey(first.formatRepeatId(number)))
+                  .limit(Math.min(count, maxRepeatCount))
+                  .forEach(
+                      number ->
+                          repeatsByNumber
+                              .computeIfAbsent(number, absent -> new ArrayList<>())
+                              .add(first.createRepeat(first.formatRepeatId(number))));
+            });
+    repeatsByNumber.values().forEach(trials::addAll);
+    return trials;
+  }
+
+  int countQueuedTrials() {
+    return listQueuedEntries().size()
+        + countLackingRepeats().values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /** With {@code --until-answer}, the count follows the evidence. */
   int countPlannedTrials() {
-    return entries.size();
+    return countQueuedTrials()
+        + (int) entries.values().stream().filter(entry -> !isQueued(entry)).count();
+  }
+
+  /**
+   * Returns the profiles that {@code --until-answer} runs no further, because they lost a write.
+   */
+  Set<String> listStoppedProfiles() {
+    if (!plan.goal().untilAnswer()) {
+      return Set.of();
+    }
+    return findings.getFindings().values().stream()
+        .filter(finding -> finding.severity() == CampaignManifest.Severity.MISSING_ACK)
+        .map(finding -> getTrial(finding.trialId()))
+        .filter(trial -> trial.expectation() == Expectation.ZERO_LOSS)
+        .map(CampaignTrial::profile)
+        .collect(Collectors.toSet());
+  }
+
+  private List<Entry> listQueuedEntries() {
+    Set<String> stoppedProfiles = listStoppedProfiles();
+    return entries.values().stream()
+        .filter(entry -> isQueued(entry) && !stoppedProfiles.contains(entry.trial.profile()))
+        .toList();
+  }
+
+  /** Returns how many trials each row lacks beyond its entries, by the ID of its first trial. */
+  private Map<String, Integer> countLackingRepeats() {
+    if (!plan.goal().untilAnswer()) {
+      return Map.of();
+    }
+    if (shortfalls == null) {
+      shortfalls =
+          ShortfallRules.countLackingTrials(
+              addEntries(plan.createDraftBuilder(), entry -> entry.needsAttempt).buildInput());
+    }
+    Set<String> stoppedProfiles = listStoppedProfiles();
+    Map<String, List<Entry>> rows =
+        Lists.groupBy(
+            List.copyOf(entries.values()), entry -> CampaignTrial.parseFirstId(entry.trial.id()));
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    for (CampaignTrial first : plan.trials()) {
+      List<Entry> row = rows.getOrDefault(first.id(), List.of());
+      long count =
+          Math.min(
+              shortfalls.getOrDefault(first.id(), 0L)
+                  - Lists.countMatches(row, entry -> entry.needsAttempt),
+              CampaignLoader.MAX_TRIALS / plan.trials().size() - row.size());
+      if (count > 0 && !stoppedProfiles.contains(first.profile())) {
+        counts.put(first.id(), (int) count);
+      }
+    }
+    return counts;
   }
 
   int countFinishedTrials() {
@@ -118,6 +209,7 @@ final class TrialQueue {
     entry.running.remove(key);
     runningProfiles.remove(key);
     entry.finished.put(key, summary);
+    shortfalls = null;
     entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial);
     rates.recordAttempt(entry.trial, summary);
     findings.addAttempt(entry.trial, summary, revision);
@@ -185,17 +277,29 @@ final class TrialQueue {
   }
 
   private CampaignResult summarizeEntries(CampaignInfo campaign, Predicate<Entry> pending) {
-    CampaignBuilder builder = new CampaignBuilder(campaign);
+    List<CampaignTrial> omitted =
+        listOmittedFindings().values().stream()
+            .map(finding -> getTrial(finding.trialId()))
+            .toList();
+    CampaignBuilder builder =
+        addEntries(
+            new CampaignBuilder(campaign, plan.goal().resolveTargetBound()),
+            entry ->
+                pending.test(entry) || !entry.unobserved.isEmpty() || !unlistedAgents.isEmpty());
+    omitted.forEach(trial -> builder.markPending(trial.id()));
+    return builder.build();
+  }
+
+  private CampaignBuilder addEntries(CampaignBuilder builder, Predicate<Entry> pending) {
     for (Entry entry : entries.values()) {
       CampaignTrial trial = entry.trial;
       builder.addTrial(trial.id(), trial.profile(), trial.expectation(), trial.settings());
       entry.finished.values().forEach(summary -> builder.addAttempt(trial.id(), summary));
-      if (pending.test(entry) || !entry.unobserved.isEmpty() || !unlistedAgents.isEmpty()) {
+      if (pending.test(entry)) {
         builder.markPending(trial.id());
       }
     }
-    listOmittedFindings().values().forEach(finding -> builder.markPending(finding.trialId()));
-    return builder.build();
+    return builder;
   }
 
   /** Returns whether the fault was withheld because the load or the cluster was unhealthy. */
@@ -217,10 +321,15 @@ final class TrialQueue {
         attempts.stream().filter(attempt -> isDegradedBeforeFault(trial, attempt)).count();
     return attempts.stream()
             .noneMatch(attempt -> AttemptRules.completesTrial(attempt, trial.expectation()))
-        && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= maxReruns;
+        && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= plan.maxReruns();
   }
 
+  /** A trial that {@code --until-answer} adds gets its entry when an attempt first refers to it. */
   private Entry getEntry(String trialId) {
+    Entry first = entries.get(CampaignTrial.parseFirstId(trialId));
+    if (first != null && !entries.containsKey(trialId)) {
+      entries.put(trialId, new Entry(first.trial.createRepeat(trialId)));
+    }
     return Objects.requireNonNull(entries.get(trialId), () -> trialId + " is not planned");
   }
 }

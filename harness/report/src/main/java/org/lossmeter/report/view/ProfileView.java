@@ -154,8 +154,7 @@ public final class ProfileView {
 
   /** Returns the trials of {@code row}, with only the attempts that it counts. */
   public List<TrialSummary> listTrials(CampaignRow row) {
-    return profile.trials().stream()
-        .filter(trial -> trial.settingsDigest().equals(row.settingsDigest()))
+    return profile.listTrials(row).stream()
         .map(RowPartRules::splitAttempts)
         .map(
             trial ->

@@ -11,6 +11,7 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.Percentiles;
 
 /**
  * The distributions of write downtime and steady latency over rounds. Each is null without a
@@ -38,8 +39,7 @@ public record Timings(
               .mapToLong(Long::longValue)
               .sorted()
               .toArray();
-      IntToLongFunction percentile =
-          percent -> sorted[(int) ((sorted.length * (long) percent - 1) / 100)];
+      IntToLongFunction percentile = percent -> Percentiles.getPercentile(sorted, percent);
       return sorted.length == 0
           ? null
           : new Distribution(

@@ -20,7 +20,7 @@ public final class SequentialScheduler {
   public static CampaignResult runCampaign(CampaignPlan plan, AttemptSource source)
       throws IOException {
     CampaignIdentity identity =
-        new CampaignIdentity("campaign", Instant.EPOCH.toString(), "plan", 0);
+        new CampaignIdentity("campaign", Instant.EPOCH.toString(), "plan", 0, CampaignGoal.DEFAULT);
     TrialQueue queue = new TrialQueue(plan);
     while (queue.countQueuedTrials() > 0) {
       CampaignTrial trial = queue.listQueuedTrials().get(0);
