@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.Application;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
@@ -60,6 +61,9 @@ public final class Adapters {
     if (settings.database().configuration() != null) {
       requireCapability(adapter, Capability.CONFIGURATION_FILES, "database.configuration");
     }
+    if (settings.load().application() != null) {
+      ApplicationSupport.of(settings);
+    }
     OperatorStepValidator.validateSteps(adapter, settings);
     adapter.validate(settings);
     findFailoverTool(settings).validate(settings);
@@ -70,6 +74,7 @@ public final class Adapters {
    */
   public static void checkMachine(TrialSettings settings, LocalConfiguration configuration) {
     configuration.resolveSql(settings);
+    configuration.findApplication(settings).ifPresent(Application::checkProgram);
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       if (!configuration.findFiles(settings, node).failoverTool().isEmpty()
           && !findFailoverTool(settings).readsConfigurationFile()) {

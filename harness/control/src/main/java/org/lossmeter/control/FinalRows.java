@@ -91,6 +91,10 @@ public record FinalRows(
     }
   }
 
+  public FinalRows withState(RowScan newState) {
+    return new FinalRows(newState, log, logReadable, logPurged, skippedRowCount, balances);
+  }
+
   public void writeFile(Path file) throws IOException {
     try (DataOutputStream output = new DataOutputStream(Files.newOutputStream(file))) {
       state.writeTo(output);

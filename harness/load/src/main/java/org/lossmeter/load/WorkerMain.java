@@ -5,6 +5,8 @@ import io.netty.channel.EventLoopGroup;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.load.application.ApplicationLauncher;
+import org.lossmeter.load.application.Program;
 import org.lossmeter.load.worker.Worker;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.process.RoleProcess;
@@ -22,10 +24,16 @@ public final class WorkerMain {
           // Replies wait for the next tick.
           EventLoopGroup group = EventLoops.createPacedGroup("worker", () -> true);
           EventLoop loop = group.next();
+          AdapterContext adapterContext = AdapterContext.of(context);
           WriteClient writeClient =
               Adapters.find(context.getPlan().settings().database().type())
-                  .createWriteClient(AdapterContext.of(context));
-          Worker worker = loop.submit(() -> Worker.start(context, writeClient, loop)).get();
+                  .createWriteClient(adapterContext);
+          Program program =
+              ApplicationLauncher.runsApplication(context.getConfiguration())
+                  ? ApplicationLauncher.createProgram(adapterContext, context.getConfiguration())
+                  : null;
+          Worker worker =
+              loop.submit(() -> Worker.start(context, writeClient, program, loop)).get();
           RpcServer.start(
               group,
               context.getConfiguration().bindHost(),

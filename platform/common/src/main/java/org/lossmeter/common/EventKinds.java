@@ -85,5 +85,13 @@ public final class EventKinds {
   /** The controller had waited {@code failover.deadline} for a round's cluster to settle. */
   public static final String DEADLINE_EXPIRED = "deadline_expired";
 
+  /** The program of {@code load.application} failed or broke its protocol. Details: message. */
+  public static final String APPLICATION_PROBLEM = "application_problem";
+
+  /**
+   * Like {@link #ACKS_STARTED} or {@link #ACKS_STOPPED}, for the application's acks without a node.
+   */
+  public static final String APPLICATION_ACKS = "application_acks";
+
   private EventKinds() {}
 }

@@ -16,6 +16,7 @@ import org.lossmeter.common.Endpoint;
  *     close
  * @param writesPerCommit the largest batch; null, like {@code workload}, without transactions
  * @param accounts 0 unless {@code workload} is transfer
+ * @param applicationClients 0, like {@code applicationRate}, without an {@code application}
  */
 @RecordBuilder
 public record LoadSettings(
@@ -39,10 +40,18 @@ public record LoadSettings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int accounts,
     @Nullable String sql,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int retries,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waitForFsync)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waitForFsync,
+    @Nullable String application,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int applicationClients,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int applicationRate)
     implements LoadSettingsBuilder.With {
   /** How long a cancelled write may take to return before its connection is closed. */
   public static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Returns the number of clients that run at a time, with those of the application. */
+  public int countClientSlots() {
+    return clients + applicationClients;
+  }
 
   /** Returns these settings with a fixed rate. */
   public LoadSettings withFixedRate(long newRate) {

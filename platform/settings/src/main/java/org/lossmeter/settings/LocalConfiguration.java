@@ -25,6 +25,7 @@ import org.lossmeter.settings.yaml.YamlFile;
  * @param adapterJars the absolute paths of adapters' jars, or of directories of jars
  * @param sql by name, the statements that {@code load.sql} can refer to
  * @param configurations by name, the files that {@code database.configuration} can refer to
+ * @param applications by name, the programs that {@code load.application} can refer to
  */
 public record LocalConfiguration(
     Map<String, String> binaryDirectories,
@@ -32,7 +33,8 @@ public record LocalConfiguration(
     Map<String, AttachedCluster> clusters,
     List<String> adapterJars,
     Map<String, UserSql> sql,
-    Map<String, ConfigurationFiles> configurations) {
+    Map<String, ConfigurationFiles> configurations,
+    Map<String, Application> applications) {
   private static final int MAX_LIST_SIZE = 1_000;
 
   /**
@@ -41,7 +43,8 @@ public record LocalConfiguration(
    */
   public static LocalConfiguration load(@Nullable Path file) {
     if (file == null) {
-      return new LocalConfiguration(Map.of(), Map.of(), Map.of(), List.of(), Map.of(), Map.of());
+      return new LocalConfiguration(
+          Map.of(), Map.of(), Map.of(), List.of(), Map.of(), Map.of(), Map.of());
     }
     return YamlFile.readFile(file)
         .asRecord(
@@ -58,7 +61,8 @@ public record LocalConfiguration(
                                 file, cluster, readMap(section, "hooks", hook -> hook).keySet())),
                     section.getList("adapter_jars", MAX_LIST_SIZE, jar -> resolvePath(file, jar)),
                     readMap(section, "sql", UserSql::readSql),
-                    readMap(section, "configurations", files -> readFiles(file, files, true))));
+                    readMap(section, "configurations", files -> readFiles(file, files, true)),
+                    readApplications(file, section)));
   }
 
   /**
@@ -133,6 +137,29 @@ public record LocalConfiguration(
         .map(configurations::get)
         .map(ConfigurationFiles::capture)
         .map(file -> ClusterCapture.readFile(Path.of(file)));
+  }
+
+  /** Returns the program that {@code load.application} names, and throws if it is not defined. */
+  public Optional<Application> findApplication(TrialSettings settings) {
+    String name = settings.load().application();
+    if (name != null && !applications.containsKey(name)) {
+      throw new UsageException(
+          "load.application is \"%s\", but the applications in --local-config are %s"
+              .formatted(name, applications.keySet()));
+    }
+    return Optional.ofNullable(name).map(applications::get);
+  }
+
+  private static Map<String, Application> readApplications(Path file, Section section) {
+    Map<String, Application> applications = new TreeMap<>();
+    readMap(section, "applications", value -> value)
+        .forEach(
+            (name, value) ->
+                applications.put(
+                    name,
+                    Application.readApplication(
+                        name, file, value, command -> readHook(file, command))));
+    return applications;
   }
 
   private static ConfigurationFiles readFiles(Path file, Value value, boolean shared) {

@@ -80,7 +80,10 @@ record AttachedNodeCheck(
       return;
     }
     long ownCount =
-        load.clients() / load.clientsPerConnection() + load.workers() + ADMINISTRATIVE_SESSIONS;
+        load.clients() / load.clientsPerConnection()
+            + load.applicationClients()
+            + load.workers()
+            + ADMINISTRATIVE_SESSIONS;
     long otherCount =
         sampleOtherConnections(Long.parseLong(variables.getText("max_connections")) - ownCount);
     String consequence =

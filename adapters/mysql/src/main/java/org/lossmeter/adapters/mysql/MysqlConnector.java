@@ -118,6 +118,10 @@ final class MysqlConnector implements SqlConnector {
         ADMIN_SESSION_SQL);
   }
 
+  DatabaseLogin getLogin() {
+    return login;
+  }
+
   /** At a connection limit, all but the load wait up to {@code timeout} for a free connection. */
   @Override
   public Connection openConnection(String node, Duration timeout) throws SQLException {

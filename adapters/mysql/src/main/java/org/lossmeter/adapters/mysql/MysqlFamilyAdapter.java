@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -20,6 +21,7 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
+import org.lossmeter.adapters.sql.ApplicationSql;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
@@ -34,7 +36,7 @@ import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** What the adapters for MySQL and MariaDB share. */
-abstract class MysqlFamilyAdapter implements DatabaseAdapter {
+abstract class MysqlFamilyAdapter implements DatabaseAdapter, ApplicationSupport {
   private static final long RESIDENT_BYTES = 768L << 20;
   private static final long INSTALLED_BYTES = 256L << 20;
   private static final double IDLE_CORES = 0.1;
@@ -198,6 +200,19 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter {
           ClusterChecks.STATUS_TIMEOUT,
           session -> !session.queryRows(sql, NodeSchema.DATABASE).isEmpty());
     }
+  }
+
+  @Override
+  public Account describeApplicationAccount(AdapterContext context) {
+    return new Account(MysqlConnector.forLoad(context).getLogin(), NodeSchema.DATABASE);
+  }
+
+  @Override
+  public void readApplicationRows(AdapterContext context, String node, RowConsumer rows)
+      throws IOException {
+    ApplicationSql.find(context)
+        .orElseThrow()
+        .readIdentities(MysqlConnector.forReads(context), node, rows);
   }
 
   @Override

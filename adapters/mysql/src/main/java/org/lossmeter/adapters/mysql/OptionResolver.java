@@ -233,7 +233,7 @@ final class OptionResolver {
       required.put("require_secure_transport", "ON");
     }
     long sessionCount =
-        (long) SESSIONS_PER_CLIENT * settings.load().clients() + ADMINISTRATIVE_SESSIONS;
+        (long) SESSIONS_PER_CLIENT * settings.load().countClientSlots() + ADMINISTRATIVE_SESSIONS;
     for (String name : List.of("max_connections", "max_user_connections")) {
       // 0 means that there is no limit.
       long limit = configured.getCount(name);

@@ -79,7 +79,9 @@ record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettin
     LoadSettings load = settings.load();
     int loadCount =
         settings.database().endpoint() == null
-            ? load.clients() / load.clientsPerConnection() + load.workers()
+            ? load.clients() / load.clientsPerConnection()
+                + load.applicationClients()
+                + load.workers()
             : 0;
     int requiredCount = Math.max(loadCount, READ_CONNECTION_COUNT) + STATUS_CONNECTION_COUNT;
     for (String node : nodes) {

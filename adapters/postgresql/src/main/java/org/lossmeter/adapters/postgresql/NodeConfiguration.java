@@ -217,6 +217,7 @@ final class NodeConfiguration {
     // A backend that waits for a standby outlives its client's timeout and reconnect.
     int connectionCount =
         4 * settings.load().clients() / settings.load().clientsPerConnection()
+            + 4 * settings.load().applicationClients()
             + SPARE_CONNECTION_COUNT;
     // The nodes keep their differences, because a standby with a lower value stops its replay.
     int lowestCount =

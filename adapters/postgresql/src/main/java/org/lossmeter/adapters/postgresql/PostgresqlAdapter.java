@@ -7,10 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeOperator;
@@ -20,6 +22,7 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.MinimumVersion;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
+import org.lossmeter.adapters.sql.ApplicationSql;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.SqlWriteClient;
 import org.lossmeter.common.UsageException;
@@ -40,7 +43,7 @@ import org.lossmeter.settings.topology.Topology;
 /**
  * The adapter for {@code database.type: postgresql}: streaming replication, version 14 or later.
  */
-public final class PostgresqlAdapter implements DatabaseAdapter {
+public final class PostgresqlAdapter implements DatabaseAdapter, ApplicationSupport {
   static final String SERVER_PROGRAM = "postgres";
 
   static final MinimumVersion MINIMUM_VERSION = new MinimumVersion("PostgreSQL", "14");
@@ -258,6 +261,20 @@ public final class PostgresqlAdapter implements DatabaseAdapter {
       return pool.runQuery(
           node, PostgresqlObserver.STATUS_TIMEOUT, session -> !session.queryRows(sql).isEmpty());
     }
+  }
+
+  @Override
+  public Account describeApplicationAccount(AdapterContext context) {
+    DatabaseLogin login = PostgresqlConnector.resolveLogin(context);
+    return new Account(login, login.user());
+  }
+
+  @Override
+  public void readApplicationRows(AdapterContext context, String node, RowConsumer rows)
+      throws IOException {
+    ApplicationSql.find(context)
+        .orElseThrow()
+        .readIdentities(PostgresqlConnector.forAdministration(context), node, rows);
   }
 
   @Override

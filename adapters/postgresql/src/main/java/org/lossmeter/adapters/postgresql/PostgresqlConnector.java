@@ -65,6 +65,10 @@ record PostgresqlConnector(
         context, CAPTURE_NAME, PreferQueryMode.EXTENDED, ClientTls.of(context));
   }
 
+  static DatabaseLogin resolveLogin(AdapterContext context) {
+    return context.resolveLogin(new DatabaseLogin(USER, context.plan().token()));
+  }
+
   /** Returns the {@code application_name} of the attempt's load connections. */
   static String formatLoadName(AttemptPlan plan) {
     return "lossmeter-load-" + plan.attemptId();
@@ -85,7 +89,7 @@ record PostgresqlConnector(
   @Override
   public Connection openConnection(String node, Duration timeout) throws SQLException {
     Endpoint endpoint = context.resolveEndpoint(node);
-    DatabaseLogin login = context.resolveLogin(new DatabaseLogin(USER, context.plan().token()));
+    DatabaseLogin login = resolveLogin(context);
     TrialSettings settings = context.plan().settings();
     boolean attached = settings.database().cluster() != null;
     int timeoutSeconds = Math.toIntExact(Math.max(1, timeout.toSeconds()));

@@ -93,6 +93,7 @@ class PostgresqlSettingsTest {
             Map.of(),
             List.of(),
             Map.of(),
+            Map.of(),
             Map.of());
 
     assertThatThrownBy(() -> adapter.checkMachine(loadSettings("seed=1"), configuration))

@@ -8,12 +8,13 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.agrona.CloseHelper;
 import org.lossmeter.recording.RowSink;
 
 /** Streams the rows of a probe table over several connections at once. */
 public final class SqlStateReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
-  private static final int FETCH_ROW_COUNT = 1_000;
+  static final int FETCH_ROW_COUNT = 1_000;
 
   interface RowConsumer {
     void acceptRow(ResultSet row) throws SQLException;
@@ -67,6 +68,22 @@ public final class SqlStateReader {
     runQueries(connector, node, Connection.TRANSACTION_READ_COMMITTED, queries, consumer);
   }
 
+  /** Opens a connection whose statements can stream their results. */
+  static Connection openReadConnection(SqlConnector connector, String node, int isolationLevel)
+      throws SQLException {
+    Connection connection = connector.openConnection(node, READ_TIMEOUT);
+    try {
+      // An attached server may default to a level that returns uncommitted rows.
+      connection.setTransactionIsolation(isolationLevel);
+      // PostgreSQL's driver streams a result only inside a transaction.
+      connection.setAutoCommit(false);
+      return connection;
+    } catch (SQLException e) {
+      CloseHelper.quietClose(connection);
+      throw e;
+    }
+  }
+
   private static void runQueries(
       SqlConnector connector,
       String node,
@@ -74,12 +91,8 @@ public final class SqlStateReader {
       List<String> queries,
       RowConsumer consumer)
       throws IOException {
-    try (Connection connection = connector.openConnection(node, READ_TIMEOUT);
+    try (Connection connection = openReadConnection(connector, node, isolationLevel);
         Statement statement = connection.createStatement()) {
-      // An attached server may default to a level that returns uncommitted rows.
-      connection.setTransactionIsolation(isolationLevel);
-      // PostgreSQL's driver streams a result only inside a transaction.
-      connection.setAutoCommit(false);
       statement.setFetchSize(FETCH_ROW_COUNT);
       for (String sql : queries) {
         ResultSet rows = statement.executeQuery(sql);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.settings.LoadSettings;
@@ -38,6 +39,7 @@ public final class SqlWorkload {
 
   private final LoadSettings load;
   private final UserSql userSql;
+  private final @Nullable ApplicationSql application;
   private final SqlDialect dialect;
   private final Workload workload;
   private final String insertPrefix;
@@ -45,6 +47,16 @@ public final class SqlWorkload {
   private final boolean callsProcedure;
 
   SqlWorkload(String attemptId, LoadSettings load, UserSql userSql, SqlDialect dialect) {
+    this(attemptId, load, userSql, null, dialect);
+  }
+
+  private SqlWorkload(
+      String attemptId,
+      LoadSettings load,
+      UserSql userSql,
+      @Nullable ApplicationSql application,
+      SqlDialect dialect) {
+    this.application = application;
     this.load = load;
     this.userSql = userSql;
     this.dialect = dialect;
@@ -65,6 +77,7 @@ public final class SqlWorkload {
         context.plan().attemptId(),
         settings.load(),
         context.localConfiguration().resolveSql(settings),
+        ApplicationSql.find(context).orElse(null),
         dialect);
   }
 
@@ -79,6 +92,9 @@ public final class SqlWorkload {
   /** Tries the transaction in a new session of {@code loadConnector}, as the load will run it. */
   public void prepareDatabase(SqlConnector connector, SqlConnector loadConnector, String primary)
       throws IOException {
+    if (application != null) {
+      application.prepareDatabase(connector, dialect, primary);
+    }
     if (!usesTransactions()) {
       return;
     }
@@ -90,7 +106,7 @@ public final class SqlWorkload {
           session -> {
             workload.createTables(session, dialect.getTableOptions());
             dialect.prepareUserSetup(session);
-            runUserStatements(session, "setup", userSql.setup());
+            runSqlList(session, "setup", userSql.setup());
           });
       loadPool.runUpdate(
           primary,
@@ -98,7 +114,7 @@ public final class SqlWorkload {
           session -> {
             session.executeStatement("START TRANSACTION");
             session.executeStatement(SET_SAVEPOINT);
-            runUserStatements(session, "transaction", userSql.transaction());
+            runSqlList(session, "transaction", userSql.transaction());
             confirmSameTransaction(session);
             session.executeStatement("ROLLBACK");
           });
@@ -187,17 +203,31 @@ public final class SqlWorkload {
   }
 
   /** A failure omits the server's message, which can quote a secret from the statement. */
-  private void runUserStatements(SqlSession session, String listName, List<String> statements)
+  static IOException describeFailure(String statementName, SQLException error) {
+    String message =
+        "%s failed with SQLSTATE %s and error code %s"
+            .formatted(statementName, error.getSQLState(), error.getErrorCode());
+    return isStatementError(error)
+        ? new PermanentSetupException(message)
+        : new IOException(message);
+  }
+
+  private void runSqlList(SqlSession session, String listName, List<String> statements)
+      throws IOException {
+    runUserStatements(
+        session,
+        "sql." + load.sql() + "." + listName,
+        statements.stream().map(sql -> bindVariables(sql, 0, 0)).toList());
+  }
+
+  static void runUserStatements(SqlSession session, String listName, List<String> statements)
       throws IOException {
     for (int index = 0; index < statements.size(); index++) {
       try (Statement statement = session.connection().createStatement()) {
         statement.setEscapeProcessing(false);
-        statement.execute(bindVariables(statements.get(index), 0, 0));
+        statement.execute(statements.get(index));
       } catch (SQLException e) {
-        String message =
-            "statement %s of sql.%s.%s failed with SQLSTATE %s and error code %s"
-                .formatted(index + 1, load.sql(), listName, e.getSQLState(), e.getErrorCode());
-        throw isStatementError(e) ? new PermanentSetupException(message) : new IOException(message);
+        throw describeFailure("statement " + (index + 1) + " of " + listName, e);
       }
     }
   }

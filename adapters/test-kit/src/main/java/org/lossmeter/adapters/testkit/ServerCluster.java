@@ -217,6 +217,7 @@ public final class ServerCluster implements AfterEachCallback {
                     null)),
             List.of(),
             Map.of(),
+            Map.of(),
             Map.of()));
   }
 

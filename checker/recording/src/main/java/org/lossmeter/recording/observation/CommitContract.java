@@ -13,11 +13,22 @@ import org.jspecify.annotations.Nullable;
  *     synchronous_commit = on}; null if the server has no such session setting
  * @param cancelsOnTimeout whether a client cancels a commit that exceeds {@code load.timeout}
  * @param retryCount how often a client repeats a write without an ack
+ * @param application the {@code load.application} that commits its own writes beside them, or null
  */
 @RecordBuilder
 public record CommitContract(
     @Nullable String confirmation,
     @Nullable String commitLevel,
     boolean cancelsOnTimeout,
-    int retryCount)
-    implements CommitContractBuilder.With {}
+    int retryCount,
+    @Nullable String application)
+    implements CommitContractBuilder.With {
+  /** Creates the contract of the probe load alone. */
+  public CommitContract(
+      @Nullable String confirmation,
+      @Nullable String commitLevel,
+      boolean cancelsOnTimeout,
+      int retryCount) {
+    this(confirmation, commitLevel, cancelsOnTimeout, retryCount, null);
+  }
+}

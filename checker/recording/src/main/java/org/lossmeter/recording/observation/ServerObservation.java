@@ -39,6 +39,9 @@ public record ServerObservation(
   /** The setting that holds the digest of the user's SQL. Absent if there is none. */
   public static final String SQL_DIGEST = "load_sql_sha256";
 
+  /** The same for the program and statements of {@code load.application}. */
+  public static final String APPLICATION_DIGEST = "load_application_sha256";
+
   private static final String CHANGE_PREFIX = ", but ";
   private static final String STEP_PREFIX = " during step ";
 

@@ -124,7 +124,8 @@ public final class Fingerprints {
     if (manager.equals("builtin") || !(userServers || manager.equals("external"))) {
       system.putAll(selectValues(settings, List.of("/failover/detection_timeout")));
     }
-    Map<String, String> clients = selectValues(settings, List.of("/load/on_timeout"));
+    Map<String, String> clients =
+        selectValues(settings, List.of("/load/on_timeout", "/load/application"));
     clients.put("/load/retries", settings.at("/load/retries").asText("0"));
     Map<String, String> serverSettings = new TreeMap<>();
     settings
@@ -206,7 +207,10 @@ public final class Fingerprints {
     return fingerprint.servers() != null && fingerprint.servers().settings().containsKey(name);
   }
 
-  /** A summary of the user's files or SQL changes with any edit, so it separates no systems. */
+  /**
+   * A summary of the user's files, SQL or program changes with any edit, so it separates no
+   * systems.
+   */
   private static boolean mayMatchServers(ServerSummary first, ServerSummary second) {
     Map<String, List<String>> firstValues = listValues(first);
     Map<String, List<String>> secondValues = listValues(second);
@@ -214,6 +218,7 @@ public final class Fingerprints {
         name ->
             !name.startsWith(CONFIGURATION_PREFIX)
                 && !name.equals(ServerObservation.SQL_DIGEST)
+                && !name.equals(ServerObservation.APPLICATION_DIGEST)
                 && Stream.of(firstValues, secondValues)
                     .flatMap(values -> values.getOrDefault(name, List.of()).stream())
                     .noneMatch(ServerSummary.UNKNOWN_VALUE::equals);

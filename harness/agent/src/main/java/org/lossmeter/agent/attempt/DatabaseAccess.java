@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.ProbeDataCleaner;
@@ -14,7 +15,10 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
 import org.lossmeter.control.FinalRows;
+import org.lossmeter.recording.ApplicationRows;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.observation.RestoreObservation;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.Role;
 
 /** Reads and restores the database nodes of one attempt through its adapter. Thread-safe. */
@@ -32,10 +36,31 @@ public record DatabaseAccess(
   public FinalRows scanNode(String node) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
       RowReader counting = new CountingRowReader(reader, deliveryCount);
-      return context.plan().settings().load().accounts() > 0
-          ? FinalRows.scanWithBalances(counting, context.plan().attemptId(), node)
-          : FinalRows.scanNode(counting, context.plan().attemptId(), node);
+      return addApplicationRows(
+          node,
+          context.plan().settings().load().accounts() > 0
+              ? FinalRows.scanWithBalances(counting, context.plan().attemptId(), node)
+              : FinalRows.scanNode(counting, context.plan().attemptId(), node));
     }
+  }
+
+  /** The application's rows have no cursor, so each read returns all of them. */
+  private FinalRows addApplicationRows(String node, FinalRows probes) throws IOException {
+    LoadSettings load = context.plan().settings().load();
+    if (load.application() == null) {
+      return probes;
+    }
+    ApplicationRows rows =
+        new ApplicationRows(new ClientSlots(load.clients(), load.applicationClients()));
+    ApplicationSupport.of(context.plan().settings())
+        .readApplicationRows(
+            context,
+            node,
+            (clientId, sequence) -> {
+              deliveryCount.increment();
+              rows.addRow(clientId, sequence);
+            });
+    return probes.withState(rows.finishWith(probes.state()));
   }
 
   /**
@@ -64,11 +89,13 @@ public record DatabaseAccess(
   public FinalRows scanNewRows(String primary, String cursor) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
       reader.awaitBacklog(primary, BACKLOG_TIMEOUT);
-      return FinalRows.scanNewRows(
-          new CountingRowReader(reader, deliveryCount),
-          context.plan().attemptId(),
+      return addApplicationRows(
           primary,
-          cursor);
+          FinalRows.scanNewRows(
+              new CountingRowReader(reader, deliveryCount),
+              context.plan().attemptId(),
+              primary,
+              cursor));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.ProcessGroups;
 import org.lossmeter.settings.Signal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +32,6 @@ final class ProcessTree {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("process-parent", true));
 
   static final List<String> KILL_WITH_PARENT = List.of("setpriv", "--pdeathsig", "KILL");
-
-  /**
-   * timeout(1) leads a new process group. With a duration of 0 it starts no timer, so only the
-   * parent's death sends it the SIGALRM at which it kills the group.
-   */
-  private static final List<String> KILL_GROUP_WITH_PARENT =
-      List.of("setpriv", "--pdeathsig", "ALRM", "timeout", "--signal=KILL", "0");
 
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(3);
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessTree.class);
@@ -69,7 +63,8 @@ final class ProcessTree {
   /** Like {@link #startTree}, for a command whose descendants nobody samples. */
   static ProcessTree startGroup(ProcessBuilder builder, OrphanWatchdog watchdog)
       throws IOException {
-    return startCommand(KILL_GROUP_WITH_PARENT, builder, /* hasDescendants= */ true, watchdog);
+    return startCommand(
+        ProcessGroups.KILL_GROUP_WITH_PARENT, builder, /* hasDescendants= */ true, watchdog);
   }
 
   private static ProcessTree startCommand(

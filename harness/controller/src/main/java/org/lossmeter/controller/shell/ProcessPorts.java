@@ -68,8 +68,7 @@ public final class ProcessPorts {
             new RemoteCluster(
                 observer,
                 manager,
-                new ServerInspection(
-                    plan, agents, adapterContext.localConfiguration().resolveSql(plan.settings())),
+                new ServerInspection(plan, agents, adapterContext.localConfiguration()),
                 thread.getLoop())),
         agent ->
             thread.confineReplies(

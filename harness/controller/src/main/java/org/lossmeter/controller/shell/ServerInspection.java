@@ -22,6 +22,7 @@ import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.UserSql;
 import org.lossmeter.settings.action.ServerActions;
@@ -30,14 +31,28 @@ import org.lossmeter.settings.action.ServerActions;
 final class ServerInspection {
   private final AttemptPlan plan;
   private final Function<Endpoint, AgentClient> agents;
-  private final UserSql userSql;
+
+  /**
+   * The trial's settings only name the user's SQL and program, so they would pool their versions.
+   */
+  private final Map<String, String> loadDigests = new TreeMap<>();
+
   private final Map<Endpoint, CompletableFuture<ConfigurationInspection>> inspections =
       new ConcurrentHashMap<>();
 
-  ServerInspection(AttemptPlan plan, Function<Endpoint, AgentClient> agents, UserSql userSql) {
+  ServerInspection(
+      AttemptPlan plan, Function<Endpoint, AgentClient> agents, LocalConfiguration local) {
     this.plan = plan;
     this.agents = agents;
-    this.userSql = userSql;
+    UserSql userSql = local.resolveSql(plan.settings());
+    if (!userSql.equals(UserSql.NONE)) {
+      loadDigests.put(ServerObservation.SQL_DIGEST, Sha256.computeHex(Json.toBytes(userSql)));
+    }
+    local
+        .findApplication(plan.settings())
+        .ifPresent(
+            application ->
+                loadDigests.put(ServerObservation.APPLICATION_DIGEST, application.computeDigest()));
   }
 
   /** Blocks. {@code server} must have confirmed the plan's replication. */
@@ -66,10 +81,7 @@ final class ServerInspection {
         ServerObservation.addStepChange(settings, change.setting(), change.value(), step.name());
       }
     }
-    // The trial's settings hold only the name of the user's SQL, so they would pool its versions.
-    if (!userSql.equals(UserSql.NONE)) {
-      settings.put(ServerObservation.SQL_DIGEST, Sha256.computeHex(Json.toBytes(userSql)));
-    }
+    settings.putAll(loadDigests);
     return server
         .withSettings(settings)
         .withMissingInputs(inspection.missingInputs())
@@ -79,7 +91,8 @@ final class ServerInspection {
         .withReplication(describeReplication(inspection))
         .withCommitContract(
             Adapters.find(plan.settings().database().type())
-                .describeCommitContract(plan.settings(), server))
+                .describeCommitContract(plan.settings(), server)
+                .withApplication(plan.settings().load().application()))
         .withConfiguration(configuration);
   }
 

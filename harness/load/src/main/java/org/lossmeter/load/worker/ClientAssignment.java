@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.settings.LoadSettings;
 
 /**
@@ -49,9 +50,17 @@ final class ClientAssignment {
 
   /** Each incarnation of a worker has its own client IDs, so no identity is sent twice. */
   int[] computeClientIds(int incarnation) {
-    return slots.stream()
-        .mapToInt(slot -> Math.toIntExact((incarnation - 1L) * load.clients() + slot + 1))
-        .toArray();
+    return computeIds(slots.stream().mapToInt(Integer::intValue), incarnation);
+  }
+
+  /** Returns the IDs of all clients of {@code load.application}. */
+  int[] computeApplicationIds(int incarnation) {
+    return computeIds(IntStream.range(load.clients(), load.countClientSlots()), incarnation);
+  }
+
+  private int[] computeIds(IntStream slotIndexes, int incarnation) {
+    ClientSlots allSlots = new ClientSlots(load.clients(), load.applicationClients());
+    return slotIndexes.map(slot -> allSlots.computeClientId(slot, incarnation)).toArray();
   }
 
   double[] getShares() {
@@ -73,7 +82,11 @@ final class ClientAssignment {
   long[] computeWindowSizes(long writeCount) {
     return Arrays.stream(getShares())
         .map(share -> share * writeCount)
-        .mapToLong(mean -> (long) (mean + WINDOW_DEVIATIONS * Math.sqrt(mean)) + MINIMUM_WINDOW)
+        .mapToLong(ClientAssignment::computeWindowSize)
         .toArray();
+  }
+
+  static long computeWindowSize(double meanWriteCount) {
+    return (long) (meanWriteCount + WINDOW_DEVIATIONS * Math.sqrt(meanWriteCount)) + MINIMUM_WINDOW;
   }
 }

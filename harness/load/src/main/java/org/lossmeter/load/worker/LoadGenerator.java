@@ -1,6 +1,5 @@
 package org.lossmeter.load.worker;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.lossmeter.settings.TrialSettings;
 /** The open loop: gives each due slot to a random client, whatever became of its earlier writes. */
 final class LoadGenerator {
   /** Older slots are dropped, so a pause causes no unbounded burst. */
-  private static final long MAX_LATENESS_MICROS = 250_000;
+  static final long MAX_LATENESS_MICROS = 250_000;
 
   /** Bounds the memory for a database that reads without replying. Further slots are skipped. */
   private static final long MAX_WRITES_IN_FLIGHT = 4_000_000;
@@ -55,9 +54,9 @@ final class LoadGenerator {
       ProcessConfiguration worker,
       ClientAssignment assignment,
       ClientJournal journal,
+      MarkFile markFile,
       ConnectionPool pool,
-      Function<UniformRandomProvider, ProbeGenerator> probeGeneratorFactory)
-      throws IOException {
+      Function<UniformRandomProvider, ProbeGenerator> probeGeneratorFactory) {
     TrialSettings settings = worker.plan().settings();
     UniformRandomProvider random =
         RandomSource.XO_SHI_RO_256_PP.create(
@@ -69,7 +68,7 @@ final class LoadGenerator {
     this.clientSampler = AliasMethodDiscreteSampler.of(random, assignment.getShares());
     this.probeGenerator = probeGeneratorFactory.apply(random);
     this.journal = journal;
-    this.markFile = new MarkFile(worker, clientIds);
+    this.markFile = markFile;
     this.pool = pool;
   }
 

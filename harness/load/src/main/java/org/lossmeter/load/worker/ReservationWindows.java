@@ -1,6 +1,7 @@
 package org.lossmeter.load.worker;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.RateSearch;
@@ -29,9 +30,19 @@ final class ReservationWindows {
     this.writeCount = countWrites(firstSchedule, 0);
   }
 
-  /** Returns the size of each client's reservation, by client index. */
-  long[] computeSizes() {
-    return assignment.computeWindowSizes(writeCount);
+  /**
+   * Returns the size of each client's reservation, by client index. The clients that follow the
+   * assignment's, up to {@code clientCount}, are the application's.
+   */
+  long[] computeSizes(int clientCount) {
+    long[] probeSizes = assignment.computeWindowSizes(writeCount);
+    long[] sizes = Arrays.copyOf(probeSizes, clientCount);
+    double applicationWriteCount = load.applicationRate() * (reservationNanos / 1e9);
+    for (int index = probeSizes.length; index < clientCount; index++) {
+      sizes[index] =
+          ClientAssignment.computeWindowSize(applicationWriteCount / load.applicationClients());
+    }
+    return sizes;
   }
 
   /** Returns whether the sizes have changed. A difference of one write is a rounding error. */

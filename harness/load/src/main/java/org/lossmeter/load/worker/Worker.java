@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.WriteClient;
@@ -22,9 +24,12 @@ import org.lossmeter.load.SlotCounters;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerSamples;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.application.ApplicationLoad;
+import org.lossmeter.load.application.Program;
 import org.lossmeter.load.sample.LoadSampler;
 import org.lossmeter.load.sample.LoadState;
 import org.lossmeter.load.stream.ClientJournal;
+import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
@@ -54,6 +59,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final ConnectionPool pool;
   private final LoadGenerator generator;
   private final LoadSampler sampler;
+  private final @Nullable ApplicationLoad application;
   private final CompletableFuture<WorkerStatus> stopped = new CompletableFuture<>();
   private WorkerStatus.State state = WorkerStatus.State.CONNECTING;
   private long loadStartMicros;
@@ -64,7 +70,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   /**
    * {@code clockNanos} must be monotonic. The caller calls {@link #handleTick} every few
-   * milliseconds.
+   * milliseconds. {@code program} is null unless this worker runs {@code load.application}.
    */
   Worker(
       ProcessConfiguration configuration,
@@ -72,7 +78,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       EventLoop loop,
       Function<LedgerWriter.Listener, LedgerStream> ledgerFactory,
       LongSupplier clockNanos,
-      AckObserver.Listener events)
+      AckObserver.Listener events,
+      @Nullable Program program)
       throws IOException {
     AttemptPlan plan = configuration.plan();
     LoadSettings load = plan.settings().load();
@@ -89,15 +96,28 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     this.originNanos = nowNanos - Math.floorMod(nowNanos, batchInterval.toNanos());
     this.ledger = ledgerFactory.apply(this);
     int[] clientIds = assignment.computeClientIds(incarnation);
-    this.clientCount = clientIds.length;
+    int[] journalIds =
+        program == null
+            ? clientIds
+            : IntStream.concat(
+                    Arrays.stream(clientIds),
+                    Arrays.stream(assignment.computeApplicationIds(incarnation)))
+                .toArray();
+    this.clientCount = journalIds.length;
     this.windows = new ReservationWindows(load, assignment, plan.settings().ledger().reservation());
-    this.journal = new ClientJournal(clientIds, windows.computeSizes(), ledger::appendEntry);
+    this.journal =
+        new ClientJournal(journalIds, windows.computeSizes(clientCount), ledger::appendEntry);
+    MarkFile markFile = new MarkFile(configuration, journalIds);
     this.recorder = new OutcomeRecorder(journal);
     long originMicros = TimeUnit.NANOSECONDS.toMicros(originNanos);
-    this.acks =
-        new AckObserver(
-            (kind, node, details, micros) ->
-                events.recordEvent(kind, node, details, originMicros + micros));
+    AckObserver.Listener timedEvents =
+        (kind, node, details, micros) ->
+            events.recordEvent(kind, node, details, originMicros + micros);
+    this.acks = new AckObserver(timedEvents);
+    this.application =
+        program == null
+            ? null
+            : new ApplicationLoad(load, program, journalIds, journal, markFile, timedEvents);
     int connectionCount =
         (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection();
     this.pool =
@@ -116,6 +136,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             configuration,
             assignment,
             journal,
+            markFile,
             pool,
             random -> new ProbeGenerator(plan.attemptId(), load, random));
     this.sampler =
@@ -142,7 +163,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
    * Creates a worker that starts to connect and reserve. Must be called on {@code loop}. A failure
    * of a tick goes to the thread's uncaught exception handler.
    */
-  public static Worker start(ProcessContext context, WriteClient writeClient, EventLoop loop)
+  public static Worker start(
+      ProcessContext context, WriteClient writeClient, @Nullable Program program, EventLoop loop)
       throws IOException {
     // A write to a busy disk must not block the event loop.
     Executor eventWriter =
@@ -159,7 +181,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
                 eventWriter.execute(
                     () ->
                         eventLog.record(
-                            kind, node, details, TimeUnit.MICROSECONDS.toNanos(micros))));
+                            kind, node, details, TimeUnit.MICROSECONDS.toNanos(micros))),
+            program);
     long intervalNanos =
         TickInterval.computeInterval(
                 context.getPlan().settings(), writeClient.getGroupCommitInterval())
@@ -191,6 +214,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       loadStartMicros = readClockMicros() - elapsedMicros;
       generator.joinSchedule(elapsedMicros);
       pool.endSetup();
+      if (application != null) {
+        application.startLoad(elapsedMicros);
+      }
       state = WorkerStatus.State.RUNNING;
     }
     return CompletableFuture.completedFuture(null);
@@ -223,7 +249,11 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   @Override
   public CompletableFuture<WorkerStatus> markBefore(String step) {
     sendDueWrites(readClockMicros());
-    journal.markBefore(step, pool.countQueuedWrites(clientCount));
+    int[] queuedCounts = pool.countQueuedWrites(clientCount);
+    if (application != null) {
+      application.countOpenWrites(queuedCounts);
+    }
+    journal.markBefore(step, queuedCounts);
     acks.handleMarker(step, readClockMicros());
     return CompletableFuture.completedFuture(createStatus());
   }
@@ -240,6 +270,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   @Override
   public CompletableFuture<Checkpoint> takeCheckpoint(String name) {
     CompletableFuture<Checkpoint> result = new CompletableFuture<>();
+    if (application != null) {
+      application.releaseAnswers();
+    }
     if (released
         || !journal.startCheckpoint(
             name, entryCount -> result.complete(new Checkpoint(streamName, entryCount)))) {
@@ -255,6 +288,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     state = WorkerStatus.State.STOPPED;
     sampler.stopProbing();
     pool.startDraining(readClockMicros());
+    if (application != null) {
+      application.releaseAnswers();
+    }
     return stopped;
   }
 
@@ -278,6 +314,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     }
     sendDueWrites(nowMicros);
     timeoutClock.recordTick(nowMicros);
+    if (application != null) {
+      application.resolveWrites(timeoutClock.getOldestAllowedMicros(), nowMicros);
+    }
     sampler.handleTick(TimeUnit.MICROSECONDS.toMillis(nowMicros));
     if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
       pool.maintainConnections(nowMicros, timeoutClock);
@@ -287,7 +326,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     if (batches.handleTick(nowMicros, recorder.getResolvedCount())) {
       if (state == WorkerStatus.State.RUNNING
           && windows.followSchedule(generator.getSchedule(), elapsedMicros)) {
-        journal.setWindowSizes(windows.computeSizes());
+        journal.setWindowSizes(windows.computeSizes(clientCount));
       }
       journal.flushEntries();
       advanceState();
@@ -303,6 +342,10 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     try {
       generator.sendDueWrites(
           elapsedMicros, nowMicros, recorder.getResolvedCount(), ledger.isWritable());
+      if (application != null && ledger.isWritable()) {
+        application.sendDueWrites(
+            elapsedMicros - LoadGenerator.MAX_LATENESS_MICROS, elapsedMicros, nowMicros);
+      }
     } catch (RuntimeException | Error e) {
       // The RPC server would only report it, so the next tick ends the process.
       sendFailure = new IllegalStateException("sending the due writes failed", e);
@@ -318,12 +361,13 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       state = WorkerStatus.State.READY;
     } else if (state == WorkerStatus.State.STOPPED
         && !stopped.isDone()
-        && generator.getSentCount() == recorder.getResolvedCount()) {
+        && generator.getSentCount() == recorder.getResolvedCount()
+        && (application == null || application.isDrained())) {
       if (!released) {
         released = true;
         journal.releaseReservations();
         journal.flushEntries();
-      } else if (journal.isCommitted()) {
+      } else if (journal.isCommitted() && (application == null || application.stopProgram())) {
         stopped.complete(createStatus());
       }
     }

@@ -107,7 +107,7 @@ class ReservationReleaseTest {
     EventLoopGroup group = EventLoops.createGroup(1, "worker");
     EventLoop loop = group.next();
     try (ProcessContext context = new ProcessContext(configuration)) {
-      Worker worker = loop.submit(() -> Worker.start(context, database, loop)).get();
+      Worker worker = loop.submit(() -> Worker.start(context, database, null, loop)).get();
       Callable<Boolean> hasSentWrites =
           () -> {
             worker.startLoad(0);

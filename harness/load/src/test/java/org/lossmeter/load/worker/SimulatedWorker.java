@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.load.application.Program;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.network.LoopbackPlans;
@@ -25,12 +27,18 @@ final class SimulatedWorker {
   final ProcessConfiguration configuration;
   final Worker worker;
   final List<Long> ackStartMillis = new ArrayList<>();
+  final List<String> problems = new ArrayList<>();
   boolean ledgerCommits = true;
   boolean databaseReplies = true;
   private final EmbeddedChannel timers = new EmbeddedChannel();
   private long nowNanos;
 
   SimulatedWorker(ProcessConfiguration configuration) throws IOException {
+    this(configuration, null);
+  }
+
+  SimulatedWorker(ProcessConfiguration configuration, @Nullable Program program)
+      throws IOException {
     this.configuration = configuration;
     timers.freezeTime();
     worker =
@@ -43,8 +51,11 @@ final class SimulatedWorker {
             (kind, node, details, micros) -> {
               if (kind.equals(EventKinds.ACKS_STARTED)) {
                 ackStartMillis.add(TimeUnit.MICROSECONDS.toMillis(micros));
+              } else if (kind.equals(EventKinds.APPLICATION_PROBLEM)) {
+                problems.add(details.get("message"));
               }
-            });
+            },
+            program);
   }
 
   /** Describes the only worker of a trial with 10 clients and 1,000 writes/s, unless overridden. */

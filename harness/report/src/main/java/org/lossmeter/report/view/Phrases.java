@@ -162,7 +162,7 @@ public final class Phrases {
 
   /** Returns what the clients do, as a clause without a subject. */
   public static String describeContract(CommitContract contract) {
-    return "%stake %s as the ack, %s a commit that times out, and %s"
+    return "%stake %s as the ack, %s a commit that times out, and %s%s"
         .formatted(
             contract.commitLevel() == null ? "" : "commit with " + contract.commitLevel() + ", ",
             contract.confirmation() == null
@@ -171,7 +171,10 @@ public final class Phrases {
             contract.cancelsOnTimeout() ? "cancel" : "do not cancel",
             contract.retryCount() == 0
                 ? "never retry"
-                : "retry up to " + Numbers.formatCount(contract.retryCount(), "time"));
+                : "retry up to " + Numbers.formatCount(contract.retryCount(), "time"),
+            contract.application() == null
+                ? ""
+                : ", beside the application " + contract.application());
   }
 
   public static String describeFault(CampaignRow row) {

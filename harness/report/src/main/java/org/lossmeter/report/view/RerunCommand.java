@@ -114,6 +114,7 @@ public final class RerunCommand {
         || settings.database().configuration() != null
         || settings.database().cluster() != null
         || settings.load().sql() != null
+        || settings.load().application() != null
         || settings.fault().steps().stream().anyMatch(step -> step.findHook() != null)) {
       // The file was an agent's or is not recorded, so the user substitutes its name.
       command.add("--local-config FILE");

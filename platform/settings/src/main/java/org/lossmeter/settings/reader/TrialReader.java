@@ -360,11 +360,17 @@ public final class TrialReader {
           "load.writes_per_commit",
           "load.workload",
           "load.sql",
+          "load.application",
           "load.retries");
     }
     WorkloadType workload = section.getChoice("load.workload", WorkloadType.APPEND);
     if (workload != WorkloadType.TRANSFER) {
       refuseValues(section, "needs load.workload: transfer", "load.accounts");
+    }
+    String application = section.findValue("load.application").map(Value::asName).orElse(null);
+    if (application == null) {
+      refuseValues(
+          section, "needs load.application", "load.application_clients", "load.application_rate");
     }
     int retries = section.getInt("load.retries", 0, 0, 100);
     boolean needsBatches =
@@ -414,7 +420,10 @@ public final class TrialReader {
             : 0,
         section.findValue("load.sql").map(Value::asText).orElse(null),
         retries,
-        section.getBoolean("load.wait_for_fsync", false));
+        section.getBoolean("load.wait_for_fsync", false),
+        application,
+        application == null ? 0 : section.getInt("load.application_clients", 8, 1, 1_000),
+        application == null ? 0 : section.getInt("load.application_rate", 100, 1, 20_000));
   }
 
   private static LoadStage readStage(Value stage, int defaultRate) {
