@@ -2,8 +2,8 @@
 - {action: link-stall, target: primary, peers: [${lagging_replicas}]}
 - one_of:
     - weight: 1
-    - {name: slow-link, weight: 2, requires: builtin-manager, steps: *slow-link}
-    - {name: congested-link, requires: builtin-manager, steps: *congested-link}
+    - {name: slow-link, weight: 2, requires: replication-links, steps: *slow-link}
+    - {name: congested-link, requires: replication-links, steps: *congested-link}
 - {action: wait, duration: "${past_commit}..2s"}
 - *burst
 - one_of:

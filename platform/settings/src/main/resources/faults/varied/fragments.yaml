@@ -60,11 +60,11 @@
 - &lag
   - one_of:
       - weight: 2
-      - {name: slow-link, weight: 2, requires: builtin-manager, steps: *slow-link}
-      - {name: congested-link, weight: 2, requires: builtin-manager, steps: *congested-link}
+      - {name: slow-link, weight: 2, requires: replication-links, steps: *slow-link}
+      - {name: congested-link, weight: 2, requires: replication-links, steps: *congested-link}
       - name: uneven-lag
         weight: 4
-        requires: builtin-manager
+        requires: replication-links
         steps: [*slow-link, {<<: *slow-link, peers: replica-1}]
       - name: slow-replica-acks
         requires: builtin-database
@@ -85,12 +85,16 @@
   - one_of:
       - name: replication-stalled
         weight: 2
+        requires: promotes-disconnected
         steps: [{action: link-stall, target: primary, peers: replicas}, *hold]
+      # A longer outage leaves this tool no replica that it would promote.
+      - {name: replication-stalled, steps: [{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: "${past_commit}..1200ms"}]} # if ${refuses_disconnected}
       - name: replicas-disconnected
         weight: 2
+        requires: promotes-disconnected
         steps: [{action: link-reset, target: primary, peers: replicas}, *hold]
       - name: one-replica-disconnected
-        requires: several-replicas
+        requires: [several-replicas, promotes-disconnected]
         steps: [*slow-link, {action: link-reset, target: primary, peers: replica-1}, *hold]
       - name: replicas-catching-up
         requires: builtin-database
@@ -133,7 +137,7 @@
 
 # The weights and requirements of the three ways to a fault on the primary.
 - &after-lag {weight: 5}
-- &after-outage {weight: 3, requires: builtin-manager}
+- &after-outage {weight: 3, requires: replication-links}
 - &after-switchover {weight: 2, requires: [builtin-database, builtin-manager, spare-replica]}
 
 - &slow-election {action: link-delay, target: failover-manager, peers: current-replicas, delay: "${detection:0.005..0.04}"}

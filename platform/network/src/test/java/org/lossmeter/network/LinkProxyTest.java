@@ -230,7 +230,8 @@ class LinkProxyTest {
                 Set.of(DIALER),
                 LinkRule.Kind.LIMIT,
                 Duration.ZERO,
-                10_000))
+                10_000,
+                0))
         .join();
     String text = "0123456".repeat(500);
     long startNanos = System.nanoTime();

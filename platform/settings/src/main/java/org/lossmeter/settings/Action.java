@@ -24,6 +24,7 @@ public enum Action implements Labeled {
   LINK_STALL(LinkActions.Stall.class, LinkActions.Stall::new),
   LINK_DELAY(LinkActions.Delay.class, LinkActions.Delay::new),
   LINK_LIMIT(LinkActions.Limit.class, LinkActions.Limit::new),
+  LINK_LOSS(LinkActions.Loss.class, LinkActions.Loss::new),
   LINK_RESET(LinkActions.Reset.class, LinkActions.Reset::new),
   DISK_STALL(DiskActions.Stall.class, fields -> new DiskActions.Stall()),
   DISK_DELAY(DiskActions.Delay.class, DiskActions.Delay::new),

@@ -48,36 +48,6 @@ public record FaultSchedule(@JsonValue JsonNode entries, List<FaultStep> possibl
         && possibleSteps.equals(schedule.possibleSteps);
   }
 
-  /**
-   * Leaves out each variant that needs a step that is not {@code supported}, if another remains.
-   */
-  public FaultSchedule retainVariants(Predicate<FaultStep> supported) {
-    JsonNode retained = entries.deepCopy();
-    removeVariants(retained, supported);
-    return of(retained);
-  }
-
-  /** Returns whether every draw from what remains of {@code entries} is {@code supported}. */
-  private static boolean removeVariants(JsonNode entries, Predicate<FaultStep> supported) {
-    boolean allSupported = true;
-    for (JsonNode entry : entries) {
-      if (entry.path(CHOICE_FIELD) instanceof ArrayNode variants) {
-        List<JsonNode> retained =
-            variants
-                .valueStream()
-                .filter(variant -> removeVariants(variant.path("steps"), supported))
-                .toList();
-        if (!retained.isEmpty()) {
-          variants.removeAll().addAll(retained);
-        }
-        allSupported &= !retained.isEmpty();
-      } else {
-        allSupported &= supported.test(resolveRanges(entry, Math::max));
-      }
-    }
-    return allSupported;
-  }
-
   /** {@code selector} maps the bounds of each range to a value. Durations are in microseconds. */
   static FaultStep resolveRanges(JsonNode entry, LongBinaryOperator selector) {
     ObjectNode step = entry.deepCopy();

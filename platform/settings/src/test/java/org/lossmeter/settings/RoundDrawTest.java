@@ -62,15 +62,11 @@ class RoundDrawTest {
 
   @ParameterizedTest
   @MethodSource("listPresets")
-  void namespacesDrawOnlyTheLinkFaultsThatTheyApply(String preset) {
-    String[] overrides = {"fault.type=" + preset, "fault.count=20", "conditions.network=namespace"};
-    if (List.of("replica-lag", "apply-lag").contains(preset)) {
-      assertThatThrownBy(() -> loadOverrides(overrides)).hasMessageContaining("preset " + preset);
-    } else {
-      assertThat(loadOverrides(overrides).fault().steps())
-          .isNotEmpty()
-          .allMatch(NetworkMode.NAMESPACE::supportsStep);
-    }
+  void namespacesDrawTheSameVariantsAsProxies(String preset) {
+    String type = "fault.type=" + preset;
+
+    assertThat(loadOverrides(type, "fault.count=20", "conditions.network=namespace").fault())
+        .isEqualTo(loadOverrides(type, "fault.count=20").fault());
   }
 
   @ParameterizedTest

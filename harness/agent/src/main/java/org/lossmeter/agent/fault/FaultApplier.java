@@ -206,22 +206,27 @@ public final class FaultApplier {
 
     @Override
     public void stallLinks(Direction direction) throws IOException {
-      applyLinkRule(LinkRule.Kind.STALL, direction, Duration.ZERO, 0);
+      applyLinkRule(LinkRule.Kind.STALL, direction, Duration.ZERO, 0, 0);
     }
 
     @Override
     public void resetLinks(Direction direction) throws IOException {
-      applyLinkRule(LinkRule.Kind.RESET, direction, Duration.ZERO, 0);
+      applyLinkRule(LinkRule.Kind.RESET, direction, Duration.ZERO, 0, 0);
     }
 
     @Override
     public void delayLinks(Direction direction, Duration delay) throws IOException {
-      applyLinkRule(LinkRule.Kind.DELAY, direction, delay, 0);
+      applyLinkRule(LinkRule.Kind.DELAY, direction, delay, 0, 0);
     }
 
     @Override
     public void limitLinks(Direction direction, int bytesPerSecond) throws IOException {
-      applyLinkRule(LinkRule.Kind.LIMIT, direction, Duration.ZERO, bytesPerSecond);
+      applyLinkRule(LinkRule.Kind.LIMIT, direction, Duration.ZERO, bytesPerSecond, 0);
+    }
+
+    @Override
+    public void dropPackets(Direction direction, double share) throws IOException {
+      applyLinkRule(LinkRule.Kind.LOSS, direction, Duration.ZERO, 0, share);
     }
 
     @Override
@@ -257,12 +262,12 @@ public final class FaultApplier {
     }
 
     private void applyLinkRule(
-        LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth) throws IOException {
+        LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth, double lossShare) throws IOException {
       applied.addEffect(
           new ProcessLiveness(
               findLocal(Stream.concat(bound.targets().stream(), bound.peers().stream()))));
-      links.applyRules(
-          bound, LinkFaults.createRules(bound, kind, direction, delay, bandwidth), applied);
+      LinkRule effect = new LinkRule("", Set.of(), Set.of(), kind, delay, bandwidth, lossShare);
+      links.applyRules(bound, LinkFaults.createRules(bound, direction, effect), applied);
     }
 
     private void awaitShutdown() throws IOException {

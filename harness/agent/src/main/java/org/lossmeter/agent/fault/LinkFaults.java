@@ -88,17 +88,17 @@ public final class LinkFaults {
     return bound.id() + target;
   }
 
-  static List<LinkRule> createRules(
-      BoundStep bound, LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth) {
+  /** Returns the rules that have the effect of {@code effect} on the links of {@code bound}. */
+  static List<LinkRule> createRules(BoundStep bound, Direction direction, LinkRule effect) {
     Set<String> peers = Set.copyOf(bound.peers());
     List<LinkRule> rules = new ArrayList<>();
     for (String target : bound.targets()) {
       String id = formatRuleId(bound, target);
       if (direction != Direction.INBOUND) {
-        rules.add(new LinkRule(id, Set.of(target), peers, kind, delay, bandwidth));
+        rules.add(effect.withLinks(id, Set.of(target), peers));
       }
       if (direction != Direction.OUTBOUND) {
-        rules.add(new LinkRule(id, peers, Set.of(target), kind, delay, bandwidth));
+        rules.add(effect.withLinks(id, peers, Set.of(target)));
       }
     }
     return rules;

@@ -1,5 +1,12 @@
 package org.lossmeter.agent.network;
 
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import org.lossmeter.common.Json;
+import org.lossmeter.network.LinkControl;
+import org.lossmeter.network.TransparentRelay;
+import org.lossmeter.process.ControlServer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -25,9 +32,10 @@ import org.lossmeter.network.link.Relay;
 /**
  * Lets processes outside the namespaces reach a node at its own address. The agent listens there
  * and relays through a Unix socket to a helper in the router's namespace, which no packet filter
- * affects.
+ * affects. The helper also runs the {@link TransparentRelay} between the nodes.
  */
 public final class Gateway {
+  private static final String CONFIGURATION_FILE = "gateway.json";
   private static final int HEAP_MIB = 64;
   private static final int DIRECT_MIB = 512;
 
@@ -35,11 +43,24 @@ public final class Gateway {
 
   Gateway() {}
 
-  /** Runs the helper. Arguments: the directory of the Unix sockets, and the nodes' addresses. */
+  /**
+   * What the helper needs besides its directory.
+   *
+   * @param latencies the one-way delays by client host and server host, where they are not zero
+   */
+  record Configuration(List<Endpoint> addresses, Map<String, Map<String, Duration>> latencies) {
+    Duration getLatency(String clientHost, String serverHost) {
+      return latencies.getOrDefault(clientHost, Map.of()).getOrDefault(serverHost, Duration.ZERO);
+    }
+  }
+
+  /** Runs the helper. Its argument is the directory of the configuration and the Unix sockets. */
   public static void main(String[] arguments) throws IOException {
+    Path directory = Path.of(arguments[0]);
+    Configuration configuration =
+        Json.fromBytes(Files.readAllBytes(directory.resolve(CONFIGURATION_FILE)), Configuration.class);
     EventLoopGroup group = EventLoops.createGroup(1, "gateway");
-    for (String argument : List.of(arguments).subList(1, arguments.length)) {
-      Endpoint address = Endpoint.parse(argument);
+    for (Endpoint address : configuration.addresses) {
       Listeners.createBootstrap(group)
           .channel(EpollServerDomainSocketChannel.class)
           .childHandler(
@@ -48,15 +69,20 @@ public final class Gateway {
                       Relay.joinChannels(
                           accepted,
                           Channels.connect(address, accepted.eventLoop(), channel -> {}))))
-          .bind(resolveSocket(Path.of(arguments[0]), address))
+          .bind(resolveSocket(directory, address))
           .syncUninterruptibly();
     }
-    System.out.println(HelperProcess.READY_LINE);
-    System.in.readAllBytes();
+    TransparentRelay relay =
+        new TransparentRelay(
+            EventLoops.createGroup(1, "relay").next(), Interception.RELAY_ADDRESS, configuration::getLatency);
+    ControlServer server = new ControlServer(System.in, System.out, relay);
+    server.reportReady();
+    server.serveUntilEndOfInput();
     Runtime.getRuntime().halt(0);
   }
 
-  void startRelays(RoutedNetwork network, Collection<Endpoint> addresses, EventLoop loop)
+  /** Returns the control of the {@link TransparentRelay}. */
+  LinkControl startRelays(RoutedNetwork network, Configuration configuration, EventLoop loop)
       throws IOException {
     Namespace router = network.getRouter();
     Path directory = router.getDirectoryAlias();
@@ -66,12 +92,12 @@ public final class Gateway {
                 new LaunchCommand.JavaMain(Gateway.class.getName(), HEAP_MIB, DIRECT_MIB),
                 JitMode.OPTIMIZING));
     command.add(directory.toString());
-    addresses.forEach(address -> command.add(address.toString()));
-    network
+    Files.write(directory.resolve(CONFIGURATION_FILE), Json.toBytes(configuration));
+    LinkControl relay = network
         .startHelper(
             new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway")
-        .discardOutput();
-    for (Endpoint address : addresses) {
+        .openLinkControl();
+    for (Endpoint address : configuration.addresses) {
       Bootstrap bootstrap =
           new Bootstrap()
               .group(loop)
@@ -85,6 +111,7 @@ public final class Gateway {
               address.port(),
               accepted -> Relay.joinChannels(accepted, bootstrap.connect())));
     }
+    return relay;
   }
 
   /** Idempotent. */

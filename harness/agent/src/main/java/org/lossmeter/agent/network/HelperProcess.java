@@ -1,5 +1,8 @@
 package org.lossmeter.agent.network;
 
+import org.lossmeter.network.LinkControl;
+import org.lossmeter.process.ControlServer;
+import org.lossmeter.process.RoleProcessHandle;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,9 +44,9 @@ final class HelperProcess {
     throw new IOException(description + " failed: " + String.join(" ", lines));
   }
 
-  /** Keeps output that nothing reads from filling the pipe and blocking the process. */
-  void discardOutput() throws IOException {
-    process.getInputStream().close();
+  /** Takes over the pipes of a process that runs a {@link ControlServer}. Call it once. */
+  LinkControl openLinkControl() {
+    return new RoleProcessHandle(process);
   }
 
   /** Throws once the process has exited, because its PID may then belong to another one. */

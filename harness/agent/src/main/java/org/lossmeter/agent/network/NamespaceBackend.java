@@ -1,5 +1,8 @@
 package org.lossmeter.agent.network;
 
+import java.time.Duration;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -71,6 +74,9 @@ public final class NamespaceBackend implements NetworkBackend {
       try {
         probe.connectNodes(List.of(new Endpoint(RoutedNetwork.HOST_PREFIX + 1, 1)));
         PacketFilter.installFilter(probe, Map.of());
+        if (Interception.isNeeded(settings)) {
+          checkInterception(probe);
+        }
         Commands.runCommand(probe.getRouter().wrapCommand(List.of("true")), Map.of());
       } finally {
         probe.releaseNamespaces();
@@ -78,6 +84,18 @@ public final class NamespaceBackend implements NetworkBackend {
     } catch (IOException e) {
       throw new UsageException(
           "conditions.network: namespace needs iproute2, nftables, util-linux 2.38 and the right to create namespaces; without them, set conditions.network: proxy ("
+              + e.getMessage()
+              + ")",
+          e);
+    }
+  }
+
+  private static void checkInterception(RoutedNetwork probe) {
+    try {
+      Interception.divertConnections(probe);
+    } catch (IOException e) {
+      throw new UsageException(
+          "delays and bandwidth limits with conditions.network: namespace need the kernel modules nft_tproxy, nft_socket, nft_fib_ipv4 and nft_dup_ipv4 ("
               + e.getMessage()
               + ")",
           e);
@@ -114,13 +132,39 @@ public final class NamespaceBackend implements NetworkBackend {
       RoutedNetwork created = new RoutedNetwork(Files.createDirectories(directory));
       network = created;
       created.connectNodes(reservations.keySet());
-      linkControl = PacketFilter.installFilter(created, hostsByProcess);
+      PacketFilter filter = PacketFilter.installFilter(created, hostsByProcess);
+      if (Interception.isNeeded(plan.settings())) {
+        Interception.divertConnections(created);
+      }
+      LinkControl relay =
+          gateway.startRelays(
+              created,
+              new Gateway.Configuration(
+                  List.copyOf(reservations.keySet()), computeLatencies(plan.settings())),
+              loop);
+      linkControl = new NamespaceLinks(filter, relay, hostsByProcess, hostsByNode);
       // The first change loads classes, for which a power cut has no time.
       List<String> processes = List.copyOf(hostsByProcess.keySet());
       dropPackets(processes).ifPresent(CompletableFuture::join);
       resumeTraffic(processes);
-      gateway.startRelays(created, reservations.keySet(), loop);
+      linkControl.discardFrom(processes.get(0)).join();
     }
+  }
+
+  /** A router stands for its clients, whose links have no {@code conditions.link_latency}. */
+  private Map<String, Map<String, Duration>> computeLatencies(TrialSettings settings) {
+    ProcessGraph graph = settings.createProcessGraph();
+    Map<String, Map<String, Duration>> latencies = new HashMap<>();
+    hostsByProcess.forEach(
+        (client, clientHost) ->
+            hostsByProcess.forEach(
+                (server, serverHost) -> {
+                  Duration latency = settings.conditions().linkLatency();
+                  if (!latency.isZero() && !graph.hasKind(client, ProcessKind.ROUTER)) {
+                    latencies.computeIfAbsent(clientHost, host -> new HashMap<>()).put(serverHost, latency);
+                  }
+                }));
+    return latencies;
   }
 
   @Override
@@ -134,17 +178,17 @@ public final class NamespaceBackend implements NetworkBackend {
 
   @Override
   public Optional<CompletableFuture<Void>> dropPackets(List<String> senders) {
-    return linkControl instanceof PacketFilter filter && !senders.isEmpty()
+    return linkControl instanceof NamespaceLinks links && !senders.isEmpty()
         ? Optional.of(
             CompletableFuture.runAsync(
-                () -> filter.setSendersDropped(senders, true), BlockingTasks.EXECUTOR))
+                () -> links.getFilter().setSendersDropped(senders, true), BlockingTasks.EXECUTOR))
         : Optional.empty();
   }
 
   @Override
   public void resumeTraffic(List<String> senders) {
-    if (linkControl instanceof PacketFilter filter) {
-      filter.setSendersDropped(senders, false);
+    if (linkControl instanceof NamespaceLinks links) {
+      links.getFilter().setSendersDropped(senders, false);
     }
   }
 

@@ -29,23 +29,31 @@ final class PacketFilter implements LinkControl {
   /**
    * Counting precedes dropping, so that each of several overlapping rules counts a packet. The peer
    * of a discarded connection gets a reset, as from a restarted machine. A stall also drops the
-   * resets that the router generates.
+   * resets that the router generates. Packets for the relay take the input hook, and those from it
+   * the output hook.
    */
   private static final String TABLE =
       """
       table ip faults {
-        set discarded { type ipv4_addr . inet_service . ipv4_addr . inet_service; timeout 10m; }
+        set discarded { type ipv4_addr . inet_service . ipv4_addr . inet_service; timeout 20m; }
         set unpowered { type ipv4_addr; }
         chain arrivals { type filter hook prerouting priority 0; ip saddr @unpowered drop; }
-        chain counts { type filter hook forward priority 0; }
+        chain counts { }
         chain drops { }
+        chain losses { }
         chain resets { }
-        chain forwarded { type filter hook forward priority 1; jump drops; jump resets; }
-        chain generated { type filter hook output priority 1; jump drops; }
-        chain discards {
-          type filter hook forward priority 2;
+        chain silence {
           tcp flags & rst == 0 ip saddr . tcp sport . ip daddr . tcp dport @discarded drop
+        }
+        chain links {
+          jump counts; jump drops; jump losses; jump resets; jump silence
           ip daddr . tcp dport . ip saddr . tcp sport @discarded reject with tcp reset
+        }
+        chain forwarded { type filter hook forward priority 1; jump links; }
+        chain diverted { type filter hook input priority 1; jump links; }
+        chain generated {
+          type filter hook output priority 1;
+          ip saddr @unpowered drop; jump drops; jump silence
         }
       }
       """;
@@ -54,6 +62,10 @@ final class PacketFilter implements LinkControl {
       "add rule ip faults counts ip saddr %1$s ip daddr %2$s counter name %3$s\n";
   private static final String DROP_RULE =
       "add rule ip faults drops ip saddr %1$s ip daddr %2$s drop\n";
+
+  private static final int LOSS_RESOLUTION = 1_000_000;
+  private static final String LOSS_RULE =
+      "add rule ip faults losses ip saddr %1$s ip daddr %2$s numgen random mod %4$s <= %5$s drop\n";
 
   /** Each end of a connection gets a reset in reply to its next packet. */
   private static final String RESET_RULES =
@@ -67,14 +79,18 @@ final class PacketFilter implements LinkControl {
       Pattern.compile("([\\d.]+)]?:(\\d+) +(?:\\[::ffff:)?([\\d.]+)]?:(\\d+)");
 
   /** One direction between two processes under one rule ID. */
-  private record Cut(
-      String ruleId, String sender, String receiver, String counterName, boolean resets) {}
+  private record Cut(LinkRule rule, String sender, String receiver, String counterName) {
+    boolean hasRuleId(String id) {
+      return rule.id().equals(id);
+    }
+  }
 
   private final RoutedNetwork network;
   private final Map<String, String> hostsByProcess;
   private final List<Cut> allCuts = new ArrayList<>();
   private final List<Cut> activeCuts = new ArrayList<>();
   private final Set<Cut> connectedCuts = new HashSet<>();
+  private final Set<String> unpoweredHosts = new HashSet<>();
   private int counterCount;
 
   /** A running nft applies a change in about 1 ms, and a new one takes over 30 ms to exit. */
@@ -114,12 +130,7 @@ final class PacketFilter implements LinkControl {
       for (String sender : rule.senders()) {
         for (String receiver : rule.receivers()) {
           if (hostsByProcess.containsKey(sender) && hostsByProcess.containsKey(receiver)) {
-            boolean resets = rule.kind() == LinkRule.Kind.RESET;
-            if (rule.kind() != LinkRule.Kind.STALL && !resets) {
-              throw new IllegalArgumentException(
-                  "network namespaces cannot apply a rule of kind " + rule.kind());
-            }
-            cuts.add(new Cut(rule.id(), sender, receiver, "cut" + counterCount++, resets));
+            cuts.add(new Cut(rule, sender, receiver, "cut" + counterCount++));
           }
         }
       }
@@ -142,16 +153,20 @@ final class PacketFilter implements LinkControl {
       runScript(
           "%s element ip faults unpowered { %s }\n"
               .formatted(dropped ? "add" : "delete", String.join(", ", hosts)));
+      unpoweredHosts.removeAll(hosts);
+      unpoweredHosts.addAll(dropped ? hosts : List.of());
     }
   }
 
   @Override
   public synchronized CompletableFuture<Void> removeRules(String id) {
-    List<Cut> remaining = activeCuts.stream().filter(cut -> !cut.ruleId.equals(id)).toList();
+    List<Cut> remaining = activeCuts.stream().filter(cut -> !cut.hasRuleId(id)).toList();
     if (remaining.size() < activeCuts.size()) {
       recordConnections(id);
       runScript(
-          "flush chain ip faults counts\nflush chain ip faults drops\nflush chain ip faults resets\n"
+          Stream.of("counts", "drops", "losses", "resets")
+                  .map(chain -> "flush chain ip faults " + chain + "\n")
+                  .collect(Collectors.joining())
               + formatRules(remaining));
       activeCuts.retainAll(remaining);
     }
@@ -163,7 +178,7 @@ final class PacketFilter implements LinkControl {
   public synchronized CompletableFuture<List<LinkCount>> listCounts(String id) {
     Map<String, Cut> cutsByCounter =
         allCuts.stream()
-            .filter(cut -> cut.ruleId.equals(id))
+            .filter(cut -> cut.hasRuleId(id))
             .collect(Collectors.toMap(Cut::counterName, cut -> cut));
     List<LinkCount> counts = new ArrayList<>();
     if (!cutsByCounter.isEmpty()) {
@@ -187,10 +202,11 @@ final class PacketFilter implements LinkControl {
   @Override
   public synchronized CompletableFuture<Void> discardFrom(String deadProcess) {
     String host = hostsByProcess.get(deadProcess);
-    if (host != null && !activeCuts.isEmpty()) {
+    Set<String> cutHosts = host == null ? Set.of() : listCutHosts(host);
+    if (host != null && !cutHosts.isEmpty()) {
       runScript(
           streamSockets(host, "fin-wait-1", "last-ack", "closing")
-              .filter(socket -> isCut(host, socket.group(3)) || isCut(socket.group(3), host))
+              .filter(socket -> cutHosts.contains(socket.group(3)))
               .map(
                   socket ->
                       "add element ip faults discarded { %s . %s . %s . %s }\n"
@@ -199,6 +215,13 @@ final class PacketFilter implements LinkControl {
               .collect(Collectors.joining()));
     }
     return CompletableFuture.allOf();
+  }
+
+  /** Returns the hosts whose link with {@code host} drops packets in either direction. */
+  synchronized Set<String> listCutHosts(String host) {
+    return hostsByProcess.values().stream()
+        .filter(peer -> unpoweredHosts.contains(host) || isCut(host, peer) || isCut(peer, host))
+        .collect(Collectors.toSet());
   }
 
   private Stream<MatchResult> streamSockets(String host, String... states) {
@@ -211,7 +234,7 @@ final class PacketFilter implements LinkControl {
   /** A connection that was idle throughout a rule shows in no counter. */
   private void recordConnections(String id) {
     Map<String, List<String>> peerHostsByHost = new HashMap<>();
-    for (Cut cut : activeCuts.stream().filter(active -> active.ruleId.equals(id)).toList()) {
+    for (Cut cut : activeCuts.stream().filter(active -> active.hasRuleId(id)).toList()) {
       // Either end lists the connection, so a host that is already queried saves a command.
       boolean usesSender = !peerHostsByHost.containsKey(hostsByProcess.get(cut.receiver));
       List<String> peerHosts =
@@ -236,12 +259,24 @@ final class PacketFilter implements LinkControl {
     return cuts.stream()
         .map(
             cut ->
-                (COUNT_RULE + (cut.resets ? RESET_RULES : DROP_RULE))
+                (COUNT_RULE + selectRules(cut.rule.kind()))
                     .formatted(
                         hostsByProcess.get(cut.sender),
                         hostsByProcess.get(cut.receiver),
-                        cut.counterName))
+                        cut.counterName,
+                        LOSS_RESOLUTION,
+                        Math.round(cut.rule.lossShare() * LOSS_RESOLUTION) - 1))
         .collect(Collectors.joining());
+  }
+
+  private static String selectRules(LinkRule.Kind kind) {
+    return switch (kind) {
+      case STALL -> DROP_RULE;
+      case LOSS -> LOSS_RULE;
+      case RESET -> RESET_RULES;
+      case DELAY, LIMIT ->
+          throw new IllegalArgumentException("a packet filter cannot apply a rule of kind " + kind);
+    };
   }
 
   /** The kernel applies all commands of {@code script} atomically. */

@@ -18,7 +18,7 @@ import org.lossmeter.common.Endpoint;
 final class RoutedNetwork {
   static final String HOST_PREFIX = "127.1.0.";
 
-  private static final String ROUTER_HOST = HOST_PREFIX + "254";
+  static final String ROUTER_HOST = HOST_PREFIX + "254";
 
   /** Makes the nodes' subnet routable, while 127.0.0.1 stays local. */
   private static final String LOOPBACK_SCRIPT =
@@ -56,6 +56,10 @@ final class RoutedNetwork {
 
   Namespace getRouter() {
     return router;
+  }
+
+  Collection<Namespace> getNodes() {
+    return nodesByHost.values();
   }
 
   Namespace getNode(String host) {

@@ -88,7 +88,7 @@ final class AppliedFault {
         }
       }
       case LINK_STALL -> impairLinks(name, IoPath.FaultKind.STALL);
-      case LINK_DELAY, LINK_LIMIT -> impairLinks(name, IoPath.FaultKind.DELAY);
+      case LINK_DELAY, LINK_LIMIT, LINK_LOSS -> impairLinks(name, IoPath.FaultKind.DELAY);
       case LINK_RESET -> impairLinks(name, IoPath.FaultKind.FAILURE);
       case DISK_STALL ->
           impairPaths(name, null, IoPath.FaultKind.STALL, List.of(getNode(name).getDiskQueue()));
@@ -136,7 +136,7 @@ final class AppliedFault {
   private void impairPaths(String target, String peer, IoPath.FaultKind kind, List<IoPath> paths) {
     Duration delay = readField("delay", Duration.class);
     long delayNanos =
-        step.action() == Action.LINK_LIMIT
+        step.action() == Action.LINK_LIMIT || step.action() == Action.LINK_LOSS
             ? CONGESTION_DELAY_NANOS
             : delay == null ? 0 : delay.toNanos();
     List<IoPath.Fault> faults =

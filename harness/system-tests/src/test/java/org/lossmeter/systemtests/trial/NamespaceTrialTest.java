@@ -76,16 +76,11 @@ class NamespaceTrialTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "fault.type=replica-lag, link-stall",
-    "placement=spread, network: proxy",
-    "conditions.link_latency=1ms, network: proxy"
-  })
-  void refusesWhatNamespacesCannotApply(String setting, String expectedMessage) {
-    assertThatThrownBy(() -> SettingsLoader.load(null, List.of(NETWORK, setting), 2))
+  @Test
+  void refusesToSpreadNamespacesOverMachines() {
+    assertThatThrownBy(() -> SettingsLoader.load(null, List.of(NETWORK, "placement=spread"), 2))
         .isInstanceOf(UsageException.class)
-        .hasMessageContaining(expectedMessage);
+        .hasMessageContaining("network: proxy");
   }
 
   /** Returns empty once {@code process} has exited. */

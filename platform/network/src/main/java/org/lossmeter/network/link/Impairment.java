@@ -16,8 +16,9 @@ public record Impairment(
     boolean reset,
     long delayNanos,
     int bytesPerSecond,
+    double lossShare,
     List<AtomicLong> counters) {
-  static final Impairment NONE = new Impairment(false, false, 0, 0, List.of());
+  static final Impairment NONE = new Impairment(false, false, 0, 0, 0, List.of());
 
   public static Impairment combineRules(
       List<LinkRule> rules, Function<String, AtomicLong> counterById) {
@@ -36,6 +37,10 @@ public record Impairment(
             .mapToInt(LinkRule::bytesPerSecond)
             .min()
             .orElse(0),
+        rules.stream()
+            .filter(rule -> rule.kind() == LinkRule.Kind.LOSS)
+            .mapToDouble(LinkRule::lossShare)
+            .reduce(0, (first, second) -> first + second - first * second),
         rules.stream().map(LinkRule::id).distinct().map(counterById).toList());
   }
 

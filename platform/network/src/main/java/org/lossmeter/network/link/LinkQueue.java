@@ -1,5 +1,7 @@
 package org.lossmeter.network.link;
 
+import org.lossmeter.common.Retransmissions;
+import java.util.concurrent.ThreadLocalRandom;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
@@ -31,8 +33,12 @@ abstract class LinkQueue {
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  /** Null {@code bytes} mark the end of the stream. */
-  private record Segment(long arrivalNanos, @Nullable ByteBuf bytes) {}
+  /**
+   * Null {@code bytes} mark the end of the stream.
+   *
+   * @param transmissionNanos the time of the first transmission that packet loss does not drop
+   */
+  private record Segment(long arrivalNanos, long transmissionNanos, @Nullable ByteBuf bytes) {}
 
   final ChannelHandlerContext context;
   private final long latencyNanos;
@@ -42,6 +48,7 @@ abstract class LinkQueue {
   private @Nullable Future<?> timer;
   private long heldBytes;
   private long nextDeliveryNanos;
+  private long retransmissionNanos;
   private boolean full;
   private boolean ended;
 
@@ -50,6 +57,7 @@ abstract class LinkQueue {
     this.context = context;
     this.latencyNanos = latency.toNanos();
     this.nextDeliveryNanos = context.executor().ticker().nanoTime();
+    this.retransmissionNanos = nextDeliveryNanos;
   }
 
   /** Passes {@code bytes} and their ownership to the receiver. */
@@ -89,6 +97,9 @@ abstract class LinkQueue {
         .filter(counter -> !impairment.counters().contains(counter))
         .forEach(counter -> counter.addAndGet(queuedByteCount));
     impairment = newImpairment;
+    if (impairment.lossShare() == 0) {
+      retransmissionNanos = context.executor().ticker().nanoTime();
+    }
     cancelTimer();
     deliverDueSegments();
   }
@@ -137,7 +148,13 @@ abstract class LinkQueue {
   }
 
   private void addSegment(@Nullable ByteBuf bytes) {
-    segments.add(new Segment(context.executor().ticker().nanoTime(), bytes));
+    long nowNanos = context.executor().ticker().nanoTime();
+    // A pending retransmission also carries the bytes that were sent after the lost packet.
+    if (nowNanos - retransmissionNanos >= 0) {
+      retransmissionNanos =
+          nowNanos + Retransmissions.drawDelayNanos(impairment.lossShare(), ThreadLocalRandom.current());
+    }
+    segments.add(new Segment(nowNanos, retransmissionNanos, bytes));
     deliverDueSegments();
   }
 
@@ -146,14 +163,16 @@ abstract class LinkQueue {
     boolean endReached = false;
     while (!impairment.stalled() && !segments.isEmpty() && senderHasPower.getAsBoolean()) {
       long nowNanos = context.executor().ticker().nanoTime();
-      long ageNanos = nowNanos - segments.element().arrivalNanos();
+      Segment segment = segments.element();
+      long ageNanos =
+          nowNanos - (impairment.lossShare() > 0 ? segment.transmissionNanos() : segment.arrivalNanos());
       long remainingNanos =
           Math.max(latencyNanos + impairment.delayNanos() - ageNanos, nextDeliveryNanos - nowNanos);
       if (remainingNanos > 0) {
         startTimer(remainingNanos);
         break;
       }
-      ByteBuf bytes = segments.element().bytes();
+      ByteBuf bytes = segment.bytes();
       int length = bytes == null ? 0 : reserveBandwidth(bytes.readableBytes(), nowNanos);
       if (bytes != null && length < bytes.readableBytes()) {
         delivered = true;

@@ -28,6 +28,8 @@ public interface FaultHost {
 
   void limitLinks(Direction direction, int bytesPerSecond) throws IOException;
 
+  void dropPackets(Direction direction, double share) throws IOException;
+
   void promoteTargets() throws IOException;
 
   /** Makes the targets replicate from the step's peer. */

@@ -1,5 +1,6 @@
 package org.lossmeter.settings.action;
 
+import org.lossmeter.settings.yaml.Value;
 import java.io.IOException;
 import java.time.Duration;
 import org.lossmeter.common.fact.ActionProperties;
@@ -85,6 +86,35 @@ public final class LinkActions {
     @Override
     public void applyOn(FaultHost host) throws IOException {
       host.limitLinks(direction, bandwidth);
+    }
+  }
+
+  /** Drops each packet with the probability {@code share}. */
+  public record Loss(Direction direction, double share) implements LinkAction {
+    private static final double MIN_SHARE = 0.0001;
+    private static final double MAX_SHARE = 0.9;
+
+    public Loss(StepFields fields) {
+      this(fields.getChoice("direction", Direction.BOTH), readShare(fields.requireValue("share")));
+    }
+
+    private static double readShare(Value value) {
+      double share = value.asDecimal(Double.MAX_VALUE);
+      if (share < MIN_SHARE || share > MAX_SHARE) {
+        throw value.createMismatch(
+            "a share from 0.01% to 90%, such as 20% or 0.2; link-stall drops every packet");
+      }
+      return share;
+    }
+
+    @Override
+    public ActionProperties describeProperties() {
+      return new ActionProperties(Impact.SLOWDOWN, Evidence.HELD_BYTES);
+    }
+
+    @Override
+    public void applyOn(FaultHost host) throws IOException {
+      host.dropPackets(direction, share);
     }
   }
 }

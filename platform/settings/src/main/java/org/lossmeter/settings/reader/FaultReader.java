@@ -84,7 +84,6 @@ public final class FaultReader {
   private final PresetVariables variables;
   private final DatabaseSettings database;
   private final FailoverSettings failover;
-  private final NetworkMode network;
   private final boolean electionNeedsPrimary;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
   private final List<Value> concurrentHarnessFaults = new ArrayList<>();
@@ -97,13 +96,12 @@ public final class FaultReader {
       NetworkMode network) {
     this.database = database;
     this.failover = failover;
-    this.network = network;
     this.electionNeedsPrimary =
         database.nodes() == 2 && failover.hasBuiltinManager() && failover.requireQuorum();
     this.variables = new PresetVariables(database, replication, failover, load);
     this.metRequirements =
         Arrays.stream(Requirement.values())
-            .filter(requirement -> requirement.isMet(database, replication, failover))
+            .filter(requirement -> requirement.isMet(database, replication, failover, network))
             .collect(Collectors.toSet());
   }
 
@@ -301,16 +299,9 @@ public final class FaultReader {
               + preset
               + " cannot cause a failover; add a node, or set failover.require_quorum to false");
     }
-    FaultSchedule schedule =
-        readSteps(
-                template.createSteps(
-                    varied, readParameters(preset, template::usesVariable, section), variables))
-            .retainVariants(network::supportsStep);
-    Map<FaultStep, SourcedStep> sources = new HashMap<>();
-    sourcedSteps.forEach(sourced -> sources.put(sourced.step(), sourced));
-    sourcedSteps.clear();
-    schedule.possibleSteps().stream().map(sources::get).forEach(sourcedSteps::add);
-    return schedule;
+    return readSteps(
+        template.createSteps(
+            varied, readParameters(preset, template::usesVariable, section), variables));
   }
 
   /** In a varied switchover the replicas lag, so a primary that takes part wins again. */

@@ -57,6 +57,9 @@ final class PresetVariables {
     }
     addDetectionValues(database, failover.detectionTimeout());
     values.put(failover.hasBuiltinManager() ? "builtin_manager" : "other_manager", "");
+    if (!Requirement.promotesDisconnected(database, failover)) {
+      values.put("refuses_disconnected", "");
+    }
     Duration reconnect = database.resolveType().getReconnectInterval();
     if (!failover.hasBuiltinManager() && !reconnect.isZero()) {
       // A primary that the tool has demoted needs another loop of the tool to return.

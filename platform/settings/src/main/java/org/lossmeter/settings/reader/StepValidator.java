@@ -70,9 +70,6 @@ final class StepValidator {
 
   private void checkNetwork(StepCheck check) {
     check.requireThat(
-        settings.conditions().network().supportsStep(check.step()),
-        "with conditions.network: namespace, the only link faults between servers are link-stall and link-reset");
-    check.requireThat(
         settings.conditions().usesNamespaces() || !settings.describeTopology().discoversPeers(),
         "these servers find their peers themselves, so a link fault between them needs conditions.network: namespace");
   }

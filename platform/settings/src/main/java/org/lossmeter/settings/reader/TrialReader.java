@@ -144,8 +144,6 @@ public final class TrialReader {
 
   private static void checkNamespaces(Section section, TrialSettings settings) {
     Map.of(
-            "conditions.link_latency",
-            !settings.conditions().linkLatency().isZero(),
             "database.cluster",
             settings.database().cluster() != null,
             "placement",
