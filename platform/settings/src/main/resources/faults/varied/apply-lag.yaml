@@ -1,4 +1,5 @@
-- {action: apply-stall, target: "${leading_replica}", duration: "${detection:1}..${apply_stall}"}
+- {action: apply-stall, target: "${leading_replica}", duration: "${detection:1}..${apply_stall}"} # if ${separate_applier}
+- {action: link-delay, target: primary, peers: "${leading_replica}", direction: outbound, delay: 500ms..1s} # if ${applies_on_receipt}
 - {action: wait, duration: 400ms..1s}
 - {action: link-delay, target: primary, peers: [${lagging_replicas}], direction: outbound, delay: 100ms..400ms}
 - *lag

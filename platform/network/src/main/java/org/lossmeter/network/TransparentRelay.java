@@ -11,7 +11,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,11 +26,12 @@ import org.lossmeter.network.link.Relay;
 /**
  * Relays the connections that a {@code tproxy} rule diverts to it, and keeps the address and port
  * of both ends. Its rules name hosts instead of processes. A {@link LinkRule.Kind#RESET} rule
- * aborts only the current connections, because the packet filter refuses new ones, and has one count
- * for all of them. Thread-safe.
+ * aborts only the current connections, because the packet filter refuses new ones, and has one
+ * count for all of them. Thread-safe.
  */
 public final class TransparentRelay implements LinkControl {
-  private record Connection(String clientHost, String serverHost, Channel accepted, Channel dialed) {}
+  private record Connection(
+      String clientHost, String serverHost, Channel accepted, Channel dialed) {}
 
   private final LinkTable links = new LinkTable();
   private final EventLoop loop;
@@ -77,8 +77,7 @@ public final class TransparentRelay implements LinkControl {
         .listCounts(id)
         .thenApplyAsync(
             counts ->
-                Stream.concat(counts.stream(), Stream.ofNullable(resetsByRule.get(id)))
-                    .toList(),
+                Stream.concat(counts.stream(), Stream.ofNullable(resetsByRule.get(id))).toList(),
             loop);
   }
 
@@ -104,7 +103,10 @@ public final class TransparentRelay implements LinkControl {
                 Channels.createInitializer(
                     dialed ->
                         links.attachChannel(
-                            dialed, clientHost, serverHost, latencies.apply(clientHost, serverHost))))
+                            dialed,
+                            clientHost,
+                            serverHost,
+                            latencies.apply(clientHost, serverHost))))
             .bind(client);
     Connection connection = new Connection(clientHost, serverHost, accepted, bound.channel());
     connections.add(connection);

@@ -221,6 +221,24 @@ class LinkProxyTest {
   }
 
   @Test
+  void lossyLinkHoldsBytesInOrderUntilTheirRetransmission() throws IOException {
+    links
+        .addRule(
+            new LinkRule(
+                "fault", Set.of(TARGET), Set.of(DIALER), LinkRule.Kind.LOSS, Duration.ZERO, 0, 1))
+        .join();
+
+    sendText(sockets.get(TARGET), "first");
+    sendText(sockets.get(TARGET), "second");
+    sendText(sockets.get(DIALER), "reverse");
+
+    assertReceives(sockets.get(TARGET), "reverse");
+    assertSilent(sockets.get(DIALER));
+    links.removeRules("fault").join();
+    assertReceives(sockets.get(DIALER), "firstsecond");
+  }
+
+  @Test
   void limitedLinkDeliversEveryByteNoFasterThanItsBandwidth() throws IOException {
     links
         .addRule(

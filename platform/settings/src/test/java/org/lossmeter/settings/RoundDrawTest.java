@@ -256,6 +256,9 @@ class RoundDrawTest {
       {action: wait, duration: 1..2s}                       | a duration with a unit
       {action: wait, duration: 1s..49h}                     | from 1ms to 48h
       {action: load-burst, duration: 1s}                    | needs factor
+      {action: link-loss, target: primary}                  | needs share
+      {action: link-loss, target: primary, share: 20}       | such as 20%
+      {action: link-loss, target: primary, share: 0%}       | from 0.01% to 90%
       {action: link-limit, target: primary}                 | needs bandwidth
       {action: wipe, wipe: torn-tail, target: primary}      | needs bytes
       {action: switchover, offset: 1ms}                     | no trigger

@@ -118,6 +118,11 @@ public class RedisAdapter implements DatabaseAdapter {
   }
 
   @Override
+  public boolean appliesOnReceipt() {
+    return true;
+  }
+
+  @Override
   public boolean clientsAwaitReplicas() {
     return true;
   }

@@ -132,7 +132,7 @@ class RedisReplicationTest {
     "database.settings.slaveof=host 1, slaveof",
     "database.settings.hz=\"10\\nport 1\", only letters",
     "load.on_timeout=cancel, load.on_timeout",
-    "fault.type=apply-lag, apply-stall",
+    "'fault.steps={action: apply-stall, target: replicas}', apply-stall",
     "replication.fallback_timeout=10s, replication.fallback_timeout",
     "failover.apply_backlog=false, failover.apply_backlog"
   })

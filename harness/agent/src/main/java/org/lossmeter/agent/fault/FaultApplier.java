@@ -262,7 +262,8 @@ public final class FaultApplier {
     }
 
     private void applyLinkRule(
-        LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth, double lossShare) throws IOException {
+        LinkRule.Kind kind, Direction direction, Duration delay, int bandwidth, double lossShare)
+        throws IOException {
       applied.addEffect(
           new ProcessLiveness(
               findLocal(Stream.concat(bound.targets().stream(), bound.peers().stream()))));

@@ -1,12 +1,5 @@
 package org.lossmeter.agent.network;
 
-import java.nio.file.Files;
-import java.time.Duration;
-import java.util.Map;
-import org.lossmeter.common.Json;
-import org.lossmeter.network.LinkControl;
-import org.lossmeter.network.TransparentRelay;
-import org.lossmeter.process.ControlServer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -14,20 +7,26 @@ import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.agent.process.JavaCommands;
 import org.lossmeter.agent.process.JitMode;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Json;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.Listeners;
+import org.lossmeter.network.TransparentRelay;
 import org.lossmeter.network.channel.Acceptor;
 import org.lossmeter.network.channel.Channels;
 import org.lossmeter.network.link.Relay;
+import org.lossmeter.process.ControlServer;
 
 /**
  * Lets processes outside the namespaces reach a node at its own address. The agent listens there
@@ -58,7 +57,8 @@ public final class Gateway {
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
     Configuration configuration =
-        Json.fromBytes(Files.readAllBytes(directory.resolve(CONFIGURATION_FILE)), Configuration.class);
+        Json.fromBytes(
+            Files.readAllBytes(directory.resolve(CONFIGURATION_FILE)), Configuration.class);
     EventLoopGroup group = EventLoops.createGroup(1, "gateway");
     for (Endpoint address : configuration.addresses) {
       Listeners.createBootstrap(group)
@@ -74,7 +74,9 @@ public final class Gateway {
     }
     TransparentRelay relay =
         new TransparentRelay(
-            EventLoops.createGroup(1, "relay").next(), Interception.RELAY_ADDRESS, configuration::getLatency);
+            EventLoops.createGroup(1, "relay").next(),
+            Interception.RELAY_ADDRESS,
+            configuration::getLatency);
     ControlServer server = new ControlServer(System.in, System.out, relay);
     server.reportReady();
     server.serveUntilEndOfInput();
@@ -93,10 +95,11 @@ public final class Gateway {
                 JitMode.OPTIMIZING));
     command.add(directory.toString());
     Files.write(directory.resolve(CONFIGURATION_FILE), Json.toBytes(configuration));
-    LinkControl relay = network
-        .startHelper(
-            new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway")
-        .openLinkControl();
+    LinkControl relay =
+        network
+            .startHelper(
+                new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway")
+            .openLinkControl();
     for (Endpoint address : configuration.addresses) {
       Bootstrap bootstrap =
           new Bootstrap()

@@ -1,13 +1,13 @@
 package org.lossmeter.agent.network;
 
-import org.lossmeter.network.LinkControl;
-import org.lossmeter.process.ControlServer;
-import org.lossmeter.process.RoleProcessHandle;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.lossmeter.network.LinkControl;
+import org.lossmeter.process.ControlServer;
+import org.lossmeter.process.RoleProcessHandle;
 
 /** A child process that runs until its standard input ends, and so cannot outlive the agent. */
 final class HelperProcess {

@@ -29,8 +29,8 @@ final class Interception {
 
   /**
    * The two halves of a relayed connection have different sequence numbers, so the router itself
-   * resets a connection that the relay has closed. The chains join the table of {@link PacketFilter},
-   * which expects no other.
+   * resets a connection that the relay has closed. The chains join the table of {@link
+   * PacketFilter}, which expects no other.
    */
   private static final String ROUTER_TABLE =
       """

@@ -1,8 +1,5 @@
 package org.lossmeter.agent.network;
 
-import java.time.Duration;
-import org.lossmeter.common.fact.ProcessGraph;
-import org.lossmeter.common.fact.ProcessKind;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -10,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +20,8 @@ import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.ReservedPorts;
@@ -161,7 +161,9 @@ public final class NamespaceBackend implements NetworkBackend {
                 (server, serverHost) -> {
                   Duration latency = settings.conditions().linkLatency();
                   if (!latency.isZero() && !graph.hasKind(client, ProcessKind.ROUTER)) {
-                    latencies.computeIfAbsent(clientHost, host -> new HashMap<>()).put(serverHost, latency);
+                    latencies
+                        .computeIfAbsent(clientHost, host -> new HashMap<>())
+                        .put(serverHost, latency);
                   }
                 }));
     return latencies;

@@ -98,7 +98,9 @@ final class NamespaceLinks implements LinkControl {
                   Stream.concat(
                           earlier.stream(),
                           relayed.stream()
-                              .map(count -> new LinkCount(link.sender, link.receiver, count.count())))
+                              .map(
+                                  count ->
+                                      new LinkCount(link.sender, link.receiver, count.count())))
                       .toList());
     }
     return counts;
@@ -117,7 +119,11 @@ final class NamespaceLinks implements LinkControl {
       replies.add(
           relay.addRule(
               new LinkRule(
-                  "discard", Set.of(host), filter.listCutHosts(host), LinkRule.Kind.RESET, Duration.ZERO)));
+                  "discard",
+                  Set.of(host),
+                  filter.listCutHosts(host),
+                  LinkRule.Kind.RESET,
+                  Duration.ZERO)));
     }
     replies.add(filter.discardFrom(deadProcess));
     return awaitAll(replies.stream());

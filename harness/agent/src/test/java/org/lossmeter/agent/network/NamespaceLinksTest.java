@@ -77,7 +77,8 @@ class NamespaceLinksTest {
         switch (words[0]) {
           case "connect" -> {
             socket = new Socket();
-            socket.connect(new InetSocketAddress(SERVER.host(), number), Integer.parseInt(words[2]));
+            socket.connect(
+                new InetSocketAddress(SERVER.host(), number), Integer.parseInt(words[2]));
             return socket.getLocalSocketAddress().toString();
           }
           case "accept" -> {

@@ -2,7 +2,6 @@ package org.lossmeter.systemtests.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.SettingsLoader;
@@ -36,7 +36,8 @@ class StackTest {
       strings = {
         PATRONI
             + "failover.detection_timeout=6s load.rate=200 fault.type=split-brain fault.duration=1s",
-        SENTINELS + "fault.type=switchover"
+        SENTINELS + "fault.type=switchover",
+        SENTINELS + "load.rate=200 fault.type=apply-lag"
       })
   void lostWritesAreCreditedToTheFormerPrimary(String settings, @TempDir Path directory)
       throws IOException {
@@ -62,13 +63,26 @@ class StackTest {
     SENTINELS + "fault.count=1",
     SENTINELS + "fault.count=20"
   })
-  void onlyPresetsThatDelayALinkOrWipeADiskMayBeRefused(String settings) {
+  void everyPresetIsAccepted(String settings) {
     assertThat(Stream.concat(FaultReader.PRESETS.stream(), FaultReader.EXTENDED_PRESETS.stream()))
-        .filteredOn(
-            preset ->
-                catchThrowable(() -> validateSettings(settings + " fault.type=" + preset)) != null)
-        .contains("replica-lag", "apply-lag")
-        .isSubsetOf("replica-lag", "apply-lag", "empty-disk-restart", "damaged-log-tail");
+        .allSatisfy(preset -> validateSettings(settings + " fault.type=" + preset));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    PATRONI + "seed=1, true",
+    SENTINELS + "seed=1, true",
+    "database.type=redis failover.manager=sentinel, false"
+  })
+  void variedRoundsDelayAndStallReplicationIfTheLinksCarryIt(String settings, boolean expected) {
+    List<String> overrides = List.of((settings + " fault.type=kill-9 fault.count=20").split(" "));
+
+    assertThat(
+            SettingsLoader.load(null, overrides, 2).fault().steps().stream()
+                .map(FaultStep::action)
+                .toList()
+                .containsAll(List.of(Action.LINK_DELAY, Action.LINK_LIMIT, Action.LINK_STALL)))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -1,7 +1,5 @@
 package org.lossmeter.network.link;
 
-import org.lossmeter.common.Retransmissions;
-import java.util.concurrent.ThreadLocalRandom;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.ReferenceCountUtil;
@@ -10,9 +8,11 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Retransmissions;
 
 /**
  * One direction of an emulated link: a FIFO queue that delivers bytes, and finally the end of the
@@ -152,7 +152,8 @@ abstract class LinkQueue {
     // A pending retransmission also carries the bytes that were sent after the lost packet.
     if (nowNanos - retransmissionNanos >= 0) {
       retransmissionNanos =
-          nowNanos + Retransmissions.drawDelayNanos(impairment.lossShare(), ThreadLocalRandom.current());
+          nowNanos
+              + Retransmissions.drawDelayNanos(impairment.lossShare(), ThreadLocalRandom.current());
     }
     segments.add(new Segment(nowNanos, retransmissionNanos, bytes));
     deliverDueSegments();
@@ -165,7 +166,8 @@ abstract class LinkQueue {
       long nowNanos = context.executor().ticker().nanoTime();
       Segment segment = segments.element();
       long ageNanos =
-          nowNanos - (impairment.lossShare() > 0 ? segment.transmissionNanos() : segment.arrivalNanos());
+          nowNanos
+              - (impairment.lossShare() > 0 ? segment.transmissionNanos() : segment.arrivalNanos());
       long remainingNanos =
           Math.max(latencyNanos + impairment.delayNanos() - ageNanos, nextDeliveryNanos - nowNanos);
       if (remainingNanos > 0) {

@@ -1,12 +1,12 @@
 package org.lossmeter.settings.action;
 
-import org.lossmeter.settings.yaml.Value;
 import java.io.IOException;
 import java.time.Duration;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.settings.Direction;
+import org.lossmeter.settings.yaml.Value;
 
 /** The actions on the links between a step's targets and its peers. */
 public final class LinkActions {

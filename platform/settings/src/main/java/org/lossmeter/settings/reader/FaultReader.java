@@ -22,7 +22,6 @@ import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.FaultSettings;
-import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.HarnessFault;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.NetworkMode;

@@ -73,6 +73,8 @@ final class PresetVariables {
     if (replication.mode() != ReplicationMode.ASYNC) {
       values.put("acks_await_replica", "");
     }
+    values.put(
+        database.resolveType().appliesOnReceipt() ? "applies_on_receipt" : "separate_applier", "");
     if (database.resolveType().syncsRightAfterConfirming()) {
       values.put("slow_sync", "50ms");
     }

@@ -1,10 +1,10 @@
 package org.lossmeter.settings.reader;
 
-import org.lossmeter.settings.NetworkMode;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.Labeled;
+import org.lossmeter.settings.NetworkMode;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 
@@ -24,7 +24,10 @@ enum Requirement implements Labeled {
   SPARE_REPLICA;
 
   boolean isMet(
-      DatabaseSettings database, ReplicationSettings replication, FailoverSettings failover, NetworkMode network) {
+      DatabaseSettings database,
+      ReplicationSettings replication,
+      FailoverSettings failover,
+      NetworkMode network) {
     return switch (this) {
       case BUILTIN_DATABASE -> database.resolveType().withholdsVoteAfterRestart();
       case REAL_DATABASE -> !BUILTIN_DATABASE.isMet(database, replication, failover, network);

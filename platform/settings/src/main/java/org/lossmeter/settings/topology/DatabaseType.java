@@ -77,6 +77,14 @@ public interface DatabaseType {
     return false;
   }
 
+  /**
+   * Returns true if a replica applies each write as it reads it. The preset {@code apply-lag} then
+   * delays its link instead of stalling an applier.
+   */
+  default boolean appliesOnReceipt() {
+    return false;
+  }
+
   /** Returns true if a server answers no request while one of its fsyncs is stalled. */
   default boolean blocksDuringFsync() {
     return false;
