@@ -1,5 +1,16 @@
 package org.lossmeter.load;
 
+import org.lossmeter.storage.PowerSupply;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Action;
+import org.lossmeter.process.ProcessContext;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Map;
+import java.nio.file.Path;
+import java.io.IOException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import org.lossmeter.adapter.AdapterContext;
@@ -21,6 +32,7 @@ public final class WorkerMain {
     RoleProcess.run(
         args,
         context -> {
+          obeyPowerSupply(context);
           // Replies wait for the next tick.
           EventLoopGroup group = EventLoops.createPacedGroup("worker", () -> true);
           EventLoop loop = group.next();
@@ -43,5 +55,24 @@ public final class WorkerMain {
               WorkerApi.class,
               worker);
         });
+  }
+
+  /**
+   * A node runs on from its power cut until its SIGSTOP, while its replication has already ended.
+   * An ack of a write from that interval would be a loss that the injector itself has caused.
+   */
+  private static void obeyPowerSupply(ProcessContext context) throws IOException {
+    AttemptPlan plan = context.getPlan();
+    if (plan.settings().fault().steps().stream().anyMatch(step -> step.action() == Action.POWER_CUT)) {
+      Path dataDirectory = Path.of(context.getConfiguration().dataDirectory());
+      Map<String, Integer> numbersByNode =
+          plan.getProcesses(Role.DATABASE).stream()
+              .collect(Collectors.toMap(ProcessPlan::name, ProcessPlan::number));
+      context
+          .getLinkTable()
+          .setReceiverPowerCheck(
+              new PowerSupply(Objects.requireNonNull(dataDirectory.getParent()))
+                  .createPowerCheck(numbersByNode));
+    }
   }
 }

@@ -27,7 +27,7 @@ public final class EventKinds {
 
   public static final String RESUMED_AS_PRIMARY = "resumed_as_primary";
 
-  /** Details: discarded_bytes. */
+  /** Details: discarded_bytes, torn_writes and the intervals that docs/disks.md lists. */
   public static final String POWER_CUT = "power_cut";
 
   /** Details: planned, exit_code. */

@@ -1,5 +1,6 @@
 package org.lossmeter.network;
 
+import java.util.function.BiPredicate;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -28,7 +29,7 @@ public final class LinkTable implements LinkControl {
   private final Map<CounterKey, AtomicLong> affectedCounts = new ConcurrentHashMap<>();
   private final Map<LinkHandler, EventLoop> handlers = new ConcurrentHashMap<>();
   private @Nullable EventLoop proxyLoop;
-  private volatile Predicate<String> hasPower = process -> true;
+  private volatile BiPredicate<String, String> linkHasPower = (sender, receiver) -> true;
 
   private record CounterKey(String ruleId, String sender, String receiver) {}
 
@@ -37,7 +38,15 @@ public final class LinkTable implements LinkControl {
    * They read it before each delivery. Call {@link #refreshLinks} when the power has returned.
    */
   public void setPowerCheck(Predicate<String> hasPower) {
-    this.hasPower = hasPower;
+    linkHasPower = (sender, receiver) -> hasPower.test(sender);
+  }
+
+  /**
+   * Like {@link #setPowerCheck}, for a client: it holds every byte to a process without power. That
+   * process's replies still pass, because they may have reached the socket before the cut.
+   */
+  public void setReceiverPowerCheck(Predicate<String> hasPower) {
+    linkHasPower = (sender, receiver) -> hasPower.test(receiver);
   }
 
   public CompletableFuture<Void> refreshLinks() {
@@ -57,7 +66,7 @@ public final class LinkTable implements LinkControl {
    */
   void attachChannel(Channel channel, String self, String peer, Duration latency) {
     LinkHandler handler =
-        new LinkHandler(channel, self, peer, latency, this::computeImpairment, hasPower);
+        new LinkHandler(channel, self, peer, latency, this::computeImpairment, linkHasPower);
     // Registered before the handler first reads the rules, so it misses no concurrent change.
     handlers.put(handler, channel.eventLoop());
     channel.closeFuture().addListener(closed -> handlers.remove(handler));

@@ -1,5 +1,7 @@
 package org.lossmeter.network;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -46,11 +48,13 @@ class DirectHandlerTest {
           }
         }
       };
+  private final Set<String> unpowered = ConcurrentHashMap.newKeySet();
   private Channel channel;
   private Socket database;
 
   @BeforeEach
   void connectClient() throws Exception {
+    links.setReceiverPowerCheck(process -> !unpowered.contains(process));
     try (ServerSocket listener = openListener()) {
       channel =
           new Dialer(createPlan(listener), WORKER, links)
@@ -83,6 +87,22 @@ class DirectHandlerTest {
     assertReceives(database, "firstsecond");
     awaitReplies("ack");
     assertThat(receiveDirectly()).isZero();
+  }
+
+  @Test
+  void noRequestReachesAProcessWithoutPowerButItsEarlierReplyArrives() throws Exception {
+    assertThat(group.submit(handler::trySuspendEvents).get()).isTrue();
+    sendText(database, "ack");
+    unpowered.add(DATABASE);
+
+    sendRequest("first");
+    group.submit(handler::resumeEvents).sync();
+
+    assertSilent(database);
+    awaitReplies("ack");
+    unpowered.clear();
+    sendRequest("second");
+    assertReceives(database, "firstsecond");
   }
 
   @Test

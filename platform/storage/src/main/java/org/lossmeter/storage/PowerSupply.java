@@ -1,5 +1,7 @@
 package org.lossmeter.storage;
 
+import java.util.function.Predicate;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,14 @@ public final class PowerSupply {
 
   public boolean hasPower(int nodeNumber) {
     return (state.getValue(UNPOWERED_NODES) & computeMask(nodeNumber)) == 0;
+  }
+
+  /** Returns whether a process has power, by its name. Only the given nodes can lose it. */
+  public Predicate<String> createPowerCheck(Map<String, Integer> numbersByNode) {
+    return process -> {
+      Integer number = numbersByNode.get(process);
+      return number == null || hasPower(number);
+    };
   }
 
   public synchronized void setPower(Collection<Integer> nodeNumbers, boolean powered) {

@@ -31,8 +31,8 @@ import org.lossmeter.storage.StorageControl;
 
 /**
  * The power of an attempt's processes on this machine. One store to the {@link PowerSupply} ends
- * the syncs and the proxied traffic of all targets, and SIGSTOP follows for the connections that
- * have no proxy. Thread-safe.
+ * the syncs and the proxied traffic of all targets, and this machine's workers send them nothing
+ * more. SIGSTOP follows for the connections that have no proxy. Thread-safe.
  */
 public final class PowerCuts {
   /**
@@ -67,11 +67,7 @@ public final class PowerCuts {
         .anyMatch(step -> step.action() == Action.POWER_CUT)) {
       BlockingTasks.EXECUTOR.execute(Libc::loadLibrary);
     }
-    network.setPowerCheck(
-        process -> {
-          Integer number = numbersByNode.get(process);
-          return number == null || supply.hasPower(number);
-        });
+    network.setPowerCheck(supply.createPowerCheck(numbersByNode));
   }
 
   /**

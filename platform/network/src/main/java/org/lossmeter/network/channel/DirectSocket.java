@@ -1,5 +1,6 @@
 package org.lossmeter.network.channel;
 
+import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandler;
@@ -66,6 +67,7 @@ public final class DirectSocket implements EpollIoHandle, IoRegistration {
   private IoOps requestedEvents = EpollIoOps.NONE;
   private @Nullable Receiver receiver;
   private @Nullable ChannelHandlerContext lastOpaqueHandler;
+  private BooleanSupplier sendCondition = () -> true;
   private boolean bypassConfirmed;
   private boolean eventsSuspended;
 
@@ -100,6 +102,14 @@ public final class DirectSocket implements EpollIoHandle, IoRegistration {
     }
   }
 
+  /** Makes each send skip the pipeline of {@code channel} only while {@code condition} holds. */
+  public static void setSendCondition(Channel channel, BooleanSupplier condition) {
+    DirectSocket directSocket = channel.attr(ATTRIBUTE).get();
+    if (directSocket != null) {
+      directSocket.sendCondition = condition;
+    }
+  }
+
   /** Returns whether no output is queued and the pipeline can be skipped. */
   public boolean isBypassAllowed() {
     if (!bypassConfirmed) {
@@ -112,7 +122,7 @@ public final class DirectSocket implements EpollIoHandle, IoRegistration {
   /** Returns how many bytes the socket took. The caller writes the others to the pipeline. */
   public int trySend(byte[] bytes, int length) {
     int sentLength = 0;
-    if (length <= BUFFER_BYTES && isBypassAllowed()) {
+    if (length <= BUFFER_BYTES && isBypassAllowed() && sendCondition.getAsBoolean()) {
       buffers.nativeBytes.put(0, bytes, 0, length);
       try {
         sentLength = socket.sendAddress(buffers.address, 0, length);

@@ -1,5 +1,7 @@
 package org.lossmeter.network.link;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.BiPredicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -46,7 +48,7 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
    * before {@link #refreshRules}.
    *
    * @param impairments returns the current impairment from a sender to a receiver
-   * @param hasPower whether bytes may leave a process
+   * @param hasPower whether the power lets bytes pass from a sender to a receiver
    */
   public LinkHandler(
       Channel channel,
@@ -54,14 +56,16 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
       String peer,
       Duration latency,
       BiFunction<String, String, Impairment> impairments,
-      Predicate<String> hasPower) {
+      BiPredicate<String, String> hasPower) {
     this.self = self;
     this.peer = peer;
     this.impairments = impairments;
     channel.config().setAutoClose(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     ownContext = channel.pipeline().addFirst(this).context(this);
-    outbound = new OutboundQueue(ownContext, latency, () -> hasPower.test(self));
-    inbound = new InboundQueue(ownContext, latency, () -> hasPower.test(peer));
+    BooleanSupplier outboundHasPower = () -> hasPower.test(self, peer);
+    DirectSocket.setSendCondition(channel, outboundHasPower);
+    outbound = new OutboundQueue(ownContext, latency, outboundHasPower);
+    inbound = new InboundQueue(ownContext, latency, () -> hasPower.test(peer, self));
     channel.closeFuture().addListener(closed -> discardQueues());
   }
 
