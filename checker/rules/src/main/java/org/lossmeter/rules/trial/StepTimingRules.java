@@ -1,5 +1,8 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.lossmeter.common.fact.ActionProperties.Impact;
@@ -119,6 +122,30 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
         .limit(round.steps().indexOf(step))
         .filter(
             earlier -> earlier.injectsFault() && !earlier.hasImpact(Impact.EXIT, Impact.RESUMPTION))
+        .filter(earlier -> !isHealedWithoutPower(earlier, step))
         .anyMatch(earlier -> earlier.lastsBeyond(afterMillis) && !earlier.lastsBeyond(untilMillis));
+  }
+
+  /**
+   * Returns whether {@code effect} is a disk fault that a heal has ended by {@code step}, between
+   * the power cut of all its targets and any restart. No process can tell when that happened.
+   */
+  private boolean isHealedWithoutPower(StepObservation effect, StepObservation step) {
+    List<StepObservation> steps = round.steps();
+    Set<String> poweredTargets = new HashSet<>(effect.targets());
+    for (StepObservation next : steps.subList(steps.indexOf(effect) + 1, steps.indexOf(step) + 1)) {
+      if (next.hasImpact(Impact.RESUMPTION, Impact.UNKNOWN)) {
+        return false;
+      }
+      if (next.status() == StepObservation.Status.APPLIED) {
+        if (next.action().equals("heal")) {
+          return effect.properties().evidence() == Evidence.DISK_OPERATIONS && poweredTargets.isEmpty();
+        }
+        if (next.action().equals("power-cut")) {
+          next.targets().forEach(poweredTargets::remove);
+        }
+      }
+    }
+    return false;
   }
 }

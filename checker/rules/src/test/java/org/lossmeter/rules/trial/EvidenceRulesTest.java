@@ -477,6 +477,25 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
+  /** The heal is due at 6,200 ms, and ends the first step's effect at 7,000 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "disk-delay, power-cut, false, false",
+    "disk-delay, power-cut, true, true",
+    "disk-delay, signal, false, true",
+    "link-stall, power-cut, false, true"
+  })
+  void lateHealChangesNothingOnlyForADiskWithoutPower(
+      String action, String faultAction, boolean hasPoweredTarget, boolean expected) {
+    addEarlierStep(action, hasPoweredTarget ? List.of(OLD, OTHER) : List.of(OLD), faultAction);
+    steps.add(createStep("heal", "heal", 7_000, List.of()));
+    steps.add(createStep("restart", "restart", 7_010, List.of(), StepEffect.ofProcess(OLD, 1)));
+    HarnessObservation.Delay delay = new HarnessObservation.Delay(6_200, 7_000);
+    harness = new HarnessObservation(1, 1, Map.of("heal", delay, "restart", delay), 0);
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "restart, 6200, true",
