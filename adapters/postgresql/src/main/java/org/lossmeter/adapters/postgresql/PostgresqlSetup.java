@@ -145,6 +145,12 @@ final class PostgresqlSetup implements ServerSetup {
     }
   }
 
+  /** The server reads no data from outside its data directory, and keeps none at the top level. */
+  @Override
+  public boolean isConfigurationFile(Path file) {
+    return file.getNameCount() == 1;
+  }
+
   @Override
   public Path findLogFile(ServerDirectory directory) throws IOException {
     for (Path segment : directory.listFiles(DATA_DIRECTORY + "/pg_wal", "[0-9A-F]{24}")) {

@@ -129,6 +129,11 @@ final class RedisSetup implements ServerSetup {
   }
 
   @Override
+  public boolean isConfigurationFile(Path file) {
+    return file.equals(Path.of(FILE_NAME));
+  }
+
+  @Override
   public Path findLogFile(ServerDirectory directory) throws IOException {
     return AppendOnlyFile.findNewestFile(directory);
   }

@@ -114,7 +114,7 @@ public final class ServerLauncher implements NodeLauncher {
     boolean hadFiles = !directory.listFiles("", ".*").isEmpty();
     setup.releaseResources(directory);
     if (snapshot == null) {
-      setup.eraseData(node, directory);
+      Erasure.eraseData(setup, node, directory);
     } else {
       directory.deleteContent();
       copyDirectory(snapshot, directory.resolveLocalPath(""));

@@ -39,6 +39,14 @@ public interface ServerSetup {
     directory.deleteContent();
   }
 
+  /**
+   * Returns whether {@link #eraseData} may leave {@code file}, which is relative to the server's
+   * directory, because it holds only configuration. Any other file that it leaves fails the wipe.
+   */
+  default boolean isConfigurationFile(Path file) {
+    return false;
+  }
+
   /** See {@link org.lossmeter.adapter.NodeLauncher#findLogFile}. */
   default Path findLogFile(ServerDirectory directory) throws IOException {
     throw new IOException("the adapter cannot damage the tail of a log");
