@@ -93,6 +93,11 @@ public final class Adapters {
             });
   }
 
+  /** Throws a {@link UsageException} if this machine cannot apply the trial's disk faults. */
+  public static void checkDiskFaults(TrialSettings settings) {
+    find(settings.database().type()).createNodeLauncher().checkDiskFaults(settings);
+  }
+
   /** Checks this machine, and calls {@link DatabaseAdapter#inspectConfiguration}. */
   public static ConfigurationInspection inspectConfiguration(
       TrialSettings settings, LocalConfiguration configuration) throws IOException {

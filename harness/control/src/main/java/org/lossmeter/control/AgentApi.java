@@ -36,6 +36,9 @@ public interface AgentApi {
   /** Returns what the servers of {@code settings} do under this agent's local configuration. */
   CompletableFuture<ConfigurationInspection> inspectConfiguration(TrialSettings settings);
 
+  /** Returns why this machine cannot apply the disk faults of {@code settings}; empty if it can. */
+  CompletableFuture<String> findDiskFaultRefusal(TrialSettings settings);
+
   /**
    * Checks that this machine can run {@code settings}, and reserves ports until the attempt stops.
    *

@@ -67,15 +67,13 @@ public final class CampaignRun {
     plan.listRowSettings().forEach(Adapters::validateSettings);
     Preflight.warnOfUnreadFiles(plan.listRowSettings(), options.log());
     if (options.fleet().isLocal()) {
-      plan.listRowSettings()
-          .forEach(
-              row ->
-                  Adapters.find(row.database().type()).createNodeLauncher().checkDiskFaults(row));
+      plan.listRowSettings().forEach(Adapters::checkDiskFaults);
       return new CampaignEstimate(
               expectedPlan, List.of(Fleet.measureLocalMachine(directory)), limits)
           .formatLines();
     }
     try (Fleet fleet = options.openFleet()) {
+      Preflight.checkDiskFaults(plan.listRowSettings(), fleet);
       return new CampaignEstimate(expectedPlan, fleet.listAvailableMachines(), limits)
           .formatLines();
     }
@@ -124,6 +122,7 @@ public final class CampaignRun {
                   "Resuming the campaign %s of %s."
                       .formatted(identity.campaignId(), identity.startedAt()));
         } else {
+          Preflight.checkDiskFaults(plan.listRowSettings(), fleet);
           Preflight.checkMachines(plan.listRowSettings(), machines, options.log());
           plan.listRowSettings().forEach(fleet.getClusterOwners()::requireOwner);
           if (!fleet.isLocal()) {

@@ -1,18 +1,12 @@
 package org.lossmeter.load;
 
-import org.lossmeter.storage.PowerSupply;
-import org.lossmeter.settings.Role;
-import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.Action;
-import org.lossmeter.process.ProcessContext;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Map;
-import java.nio.file.Path;
-import java.io.IOException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.WriteClient;
@@ -20,9 +14,15 @@ import org.lossmeter.load.application.ApplicationLauncher;
 import org.lossmeter.load.application.Program;
 import org.lossmeter.load.worker.Worker;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.process.ProcessContext;
 import org.lossmeter.process.RoleProcess;
 import org.lossmeter.rpc.Handshake;
 import org.lossmeter.rpc.RpcServer;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
+import org.lossmeter.storage.PowerSupply;
 
 /** The entry point of a load worker process. */
 public final class WorkerMain {
@@ -63,7 +63,8 @@ public final class WorkerMain {
    */
   private static void obeyPowerSupply(ProcessContext context) throws IOException {
     AttemptPlan plan = context.getPlan();
-    if (plan.settings().fault().steps().stream().anyMatch(step -> step.action() == Action.POWER_CUT)) {
+    if (plan.settings().fault().steps().stream()
+        .anyMatch(step -> step.action() == Action.POWER_CUT)) {
       Path dataDirectory = Path.of(context.getConfiguration().dataDirectory());
       Map<String, Integer> numbersByNode =
           plan.getProcesses(Role.DATABASE).stream()

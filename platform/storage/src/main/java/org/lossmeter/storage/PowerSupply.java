@@ -1,11 +1,11 @@
 package org.lossmeter.storage;
 
-import java.util.function.Predicate;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The power of one attempt's database nodes on one machine. It is one word of shared memory with a

@@ -1,10 +1,10 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.common.fact.ActionProperties.Evidence;
-import java.util.HashSet;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.NodeRole;
@@ -139,7 +139,8 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
       }
       if (next.status() == StepObservation.Status.APPLIED) {
         if (next.action().equals("heal")) {
-          return effect.properties().evidence() == Evidence.DISK_OPERATIONS && poweredTargets.isEmpty();
+          return effect.properties().evidence() == Evidence.DISK_OPERATIONS
+              && poweredTargets.isEmpty();
         }
         if (next.action().equals("power-cut")) {
           next.targets().forEach(poweredTargets::remove);

@@ -29,6 +29,7 @@ import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.AttemptProgress;
@@ -158,6 +159,19 @@ public final class AgentService implements AgentApi {
         () ->
             Adapters.inspectConfiguration(
                 settings, LocalConfiguration.load(options.localConfigurationFile())));
+  }
+
+  @Override
+  public CompletableFuture<String> findDiskFaultRefusal(TrialSettings settings) {
+    return callAsync(
+        () -> {
+          try {
+            Adapters.checkDiskFaults(settings);
+            return "";
+          } catch (UsageException e) {
+            return String.valueOf(e.getMessage());
+          }
+        });
   }
 
   @Override

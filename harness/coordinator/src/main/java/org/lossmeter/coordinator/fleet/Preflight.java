@@ -2,12 +2,15 @@ package org.lossmeter.coordinator.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.network.NamespaceBackend;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
@@ -22,6 +25,8 @@ import org.lossmeter.settings.TrialSettings;
 public final class Preflight {
   /** Up to this multiple of a machine's capacity, larger batches absorb the shortage of CPU. */
   private static final double TOLERATED_OVERLOAD = 1.5;
+
+  private static final Duration DISK_CHECK_TIMEOUT = Duration.ofSeconds(30);
 
   private Preflight() {}
 
@@ -59,6 +64,33 @@ public final class Preflight {
       List<MachineLoad> machines = List.of(Fleet.measureLocalMachine(outputDirectory));
       trials.forEach(
           settings -> Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines));
+    }
+  }
+
+  /**
+   * Checks that every machine of an inventory can apply the trials' disk faults. An agent that does
+   * not reply is checked again by each attempt.
+   */
+  public static void checkDiskFaults(Collection<TrialSettings> trials, Fleet fleet) {
+    if (fleet.isLocal()) {
+      return;
+    }
+    List<Endpoint> agents = fleet.listAvailableMachines().stream().map(MachineLoad::agent).toList();
+    for (TrialSettings settings : trials) {
+      Map<Endpoint, String> refusals =
+          fleet
+              .callAgents(
+                  agents,
+                  DISK_CHECK_TIMEOUT,
+                  (agent, client) -> client.getApi().findDiskFaultRefusal(settings))
+              .values();
+      refusals.forEach(
+          (agent, refusal) -> {
+            if (!refusal.isEmpty()) {
+              throw new UsageException("on agent " + agent + ", " + refusal);
+            }
+          });
+      agents = List.copyOf(refusals.keySet());
     }
   }
 

@@ -3,6 +3,7 @@ package org.lossmeter.systemtests.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +15,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.control.Credentials;
 import org.lossmeter.process.Commands;
+import org.lossmeter.storage.PowerSupply;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 @Tag("extended")
 @Tag("postgresql")
 class ServerPowerCutTest {
+  private static final String CAMPAIGN =
+      "{faults: [power-cut], profiles: {main: {settings: {database.type: postgresql}}}}";
+  private static final String TRIAL =
+      "trial --set=database.type=postgresql --set=fault.type=power-cut";
+  private static final String REFUSAL = "power-cut for database.type postgresql needs FUSE";
   private static final String SEPARATE_STEPS =
       "fault.steps="
           + List.of(
@@ -82,19 +90,44 @@ class ServerPowerCutTest {
     }
   }
 
-  /** In the command's own mount namespace, the device is one that cannot be mounted. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "campaign campaign.yaml --dry-run",
-        "trial --set=database.type=postgresql --set=fault.type=power-cut"
-      })
+  @ValueSource(strings = {"campaign campaign.yaml --dry-run", TRIAL})
   void machineWithoutFuseIsRefusedBeforeAnyTrial(String arguments, @TempDir Path directory)
       throws IOException {
     AdapterContractTest.assumeRunnable(List.of("database.type=postgresql", "fault.type=power-cut"));
-    Files.writeString(
-        directory.resolve("campaign.yaml"),
-        "{faults: [power-cut], profiles: {main: {settings: {database.type: postgresql}}}}");
+    Files.writeString(directory.resolve("campaign.yaml"), CAMPAIGN);
+    ProcessBuilder builder = buildCommandWithoutFuse(directory, arguments + " --output=out");
+
+    assertThatThrownBy(() -> Commands.runProcess(builder, "lossmeter"))
+        .hasMessageContainingAll("code 2", REFUSAL);
+  }
+
+  @Test
+  void agentWithoutFuseIsRefusedBeforeAnyTrial(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("campaign.yaml"), CAMPAIGN);
+    Credentials.generate(directory.resolve("credentials"));
+    Process agent =
+        buildCommandWithoutFuse(
+                directory,
+                "agent --data-directory=agent --listen=127.0.0.1:0 --credentials=credentials")
+            .start();
+    try {
+      String address = agent.inputReader().readLine().replaceFirst(".* on (.*)\\.", "$1");
+      Files.writeString(directory.resolve("inventory.yaml"), "hosts: [\"" + address + "\"]");
+      for (String command : List.of("campaign campaign.yaml --dry-run", "campaign campaign.yaml")) {
+        String arguments = " --inventory=inventory.yaml --credentials=credentials --output=out";
+        try (LossmeterProcess process =
+            new LossmeterProcess(directory, (command + arguments).split(" ", -1))) {
+          assertThat(process.awaitExit(2).readStderr()).contains(address + ", " + REFUSAL);
+        }
+      }
+    } finally {
+      agent.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** In the command's own mount namespace, the device is one that cannot be mounted. */
+  private static ProcessBuilder buildCommandWithoutFuse(Path directory, String arguments) {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -103,15 +136,44 @@ class ServerPowerCutTest {
                 "--map-root-user",
                 "sh",
                 "-c",
-                "mount --no-mtab --bind /dev/null /dev/fuse && exec \"$@\" --output=out",
+                "mount --no-mtab --bind /dev/null /dev/fuse && exec \"$@\"",
                 "sh"));
     command.addAll(LossmeterProcess.buildLauncher());
     command.addAll(List.of(arguments.split(" ", -1)));
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("XDG_STATE_HOME", directory.resolve("state").toString());
+    return builder;
+  }
 
-    assertThatThrownBy(() -> Commands.runProcess(builder, "lossmeter"))
-        .hasMessageContainingAll("code 2", "power-cut for database.type postgresql needs FUSE");
+  /**
+   * The test clears the flag seconds before the step's SIGSTOP. The primary's replication ends at
+   * the flag, so each later ack would be lost.
+   */
+  @Test
+  void writesSentAfterTheFlagAreNotAcknowledged(@TempDir Path directory) throws Exception {
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory,
+            "replication.mode=async",
+            "fault.type=power-cut",
+            "failover.detection_timeout=6s",
+            "load.rate=200")) {
+      trial.awaitLoad();
+      JsonNode primary =
+          trial
+              .readJson("processes.json")
+              .get("processes")
+              .valueStream()
+              .filter(process -> process.get("name").asText().equals("database-1"))
+              .findFirst()
+              .orElseThrow();
+
+      new PowerSupply(Path.of(primary.get("data_directory").asText(), "..").normalize())
+          .setPower(List.of(1), false);
+
+      trial.process.waitUntil(() -> Files.exists(trial.outputDirectory.resolve("result.json")));
+      assertThat(trial.readJson("result.json").requiredAt("/counts/lost").asLong()).isLessThan(200);
+    }
   }
 
   /** {@code ProcessHandle.info} truncates a long command line. */
