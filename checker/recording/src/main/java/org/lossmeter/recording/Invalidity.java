@@ -17,6 +17,7 @@ import org.lossmeter.common.SnakeCaseLabeled;
  *     such evidence
  * @param beforeFault true only if it is known that no fault step began
  * @param afterFinalRead whether the recording has a final read, which no controller committed
+ * @param majorityConfirmed true only if a majority of the ledger was seen in service at the end
  * @param firstDisturbedRound the first round that was read after a machine failed, if known
  * @param disturbedRounds the rounds that were read although a machine had failed in them
  */
@@ -27,6 +28,7 @@ public record Invalidity(
     @Nullable Cause cause,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeFault,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean afterFinalRead,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean majorityConfirmed,
     @Nullable Integer firstDisturbedRound,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Integer> disturbedRounds)
@@ -51,7 +53,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, false, null, List.of());
+    this(reason, detail, null, false, false, false, null, List.of());
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */

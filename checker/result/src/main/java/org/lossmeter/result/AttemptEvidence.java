@@ -26,6 +26,8 @@ import org.lossmeter.recording.observation.RoundObservation;
  *     did not accept before the fault
  * @param servers null if the servers were not observed
  * @param serversChanged whether a node later reported another version or settings than at set-up
+ * @param finishedPart null unless the harness ended the attempt after a round that it keeps
+ * @param continuation null unless the attempt runs the remaining rounds of an earlier one
  */
 @RecordBuilder
 public record AttemptEvidence(
@@ -41,12 +43,28 @@ public record AttemptEvidence(
     long scheduledWrites,
     long unsentWrites,
     @Nullable ServerSummary servers,
-    boolean serversChanged)
+    boolean serversChanged,
+    @Nullable FinishedPart finishedPart,
+    @Nullable Continuation continuation)
     implements AttemptEvidenceBuilder.With {
   /** The evidence of a damaged recording, whose fault may have begun. */
   public static final AttemptEvidence NONE =
       new AttemptEvidence(
-          false, 0, true, false, false, RoundTally.NONE, null, 0, null, 0, 0, null, false);
+          false,
+          0,
+          true,
+          false,
+          false,
+          RoundTally.NONE,
+          null,
+          0,
+          null,
+          0,
+          0,
+          null,
+          false,
+          null,
+          null);
 
   /** Combines the rules' conclusions with the plain facts of {@code result}. */
   public static AttemptEvidence of(
@@ -78,6 +96,13 @@ public record AttemptEvidence(
                 .orElse(load)
                 .skipped(),
         observed.servers().isEmpty() ? null : ServerSummary.of(observed.servers()),
-        !observed.listChangedServers().isEmpty());
+        !observed.listChangedServers().isEmpty(),
+        /* finishedPart= */ null,
+        Continuation.parseLabels(trial.labels()));
+  }
+
+  /** Returns the link that a continuation of this attempt has. */
+  public Continuation describeOrigin() {
+    return continuation == null ? new Continuation(seed, rounds.planned()) : continuation;
   }
 }

@@ -3,7 +3,6 @@ package org.lossmeter.result;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.LossBounds;
@@ -16,14 +15,15 @@ import org.lossmeter.recording.LossBounds;
  * @param uncollectedAttempts started attempts that have no recording yet
  * @param unresolvedAttempts invalid and inconclusive attempts that may hide a loss
  * @param uncountedFaults attempts whose fault began and that have no counts, replaced or not
- * @param unboundedAttempts invalid attempts that no rerun replaces, or whose trial is pending; with
+ * @param unboundedAttempts invalid attempts that have a finding, or whose trial is pending; with
  *     one, the true loss may exceed {@code lossBounds.upper}
  * @param inconclusiveRounds rounds of valid attempts that are no evidence
  * @param unresolvedRounds rounds in which the database may have hidden a loss
  * @param uncoveredRounds rounds whose writes a harness failure left unverified
  * @param lossBounds the bounds of all attempts that no rerun replaces, including {@code roundLoss}
  * @param roundLoss what the finished rounds of invalid attempts had found; null if nothing
- * @param counts the sum over all attempts that no rerun replaces; null if none has counts
+ * @param counts the sum over all attempts that no rerun replaces, with the kept rounds of invalid
+ *     ones; null if none has counts
  */
 public record CampaignTotals(
     int plannedTrials,
@@ -74,7 +74,7 @@ public record CampaignTotals(
         unresolvedRounds,
         tallies.stream().mapToInt(RoundTally::uncovered).sum(),
         counted.stream()
-            .flatMap(attempt -> Stream.of(attempt.lossBounds(), attempt.evidence().roundLoss()))
+            .map(CampaignTotals::findLossBounds)
             .filter(Objects::nonNull)
             .reduce(LossBounds::add)
             .orElse(null),
@@ -84,7 +84,7 @@ public record CampaignTotals(
             .reduce(LossBounds::add)
             .orElse(null),
         counted.stream()
-            .map(AttemptSummary::counts)
+            .map(CampaignTotals::findCounts)
             .filter(Objects::nonNull)
             .reduce(Counts::add)
             .orElse(null));
@@ -95,9 +95,32 @@ public record CampaignTotals(
       List<TrialSummary> trials, List<AttemptSummary> counted) {
     List<AttemptSummary> pending =
         TrialSummary.listAttempts(trials.stream().filter(TrialSummary::pending).toList());
-    return Lists.countMatches(counted, attempt -> attempt.counts() == null)
+    List<AttemptSummary> unbounded =
+        counted.stream()
+            .filter(attempt -> attempt.counts() == null && !keepsOnlyCleanRounds(attempt))
+            .toList();
+    return unbounded.size()
         + Lists.countMatches(
-            pending, attempt -> attempt.counts() == null && !counted.contains(attempt));
+            pending, attempt -> attempt.counts() == null && !unbounded.contains(attempt));
+  }
+
+  /** The unread round of such an attempt is replaced, like an attempt that found nothing. */
+  private static boolean keepsOnlyCleanRounds(AttemptSummary attempt) {
+    RoundTally rounds = attempt.evidence().rounds();
+    return attempt.evidence().finishedPart() != null
+        && rounds.withLoss() + rounds.unresolved() + rounds.uncovered() == 0;
+  }
+
+  private static @Nullable LossBounds findLossBounds(AttemptSummary attempt) {
+    LossBounds roundLoss = attempt.evidence().roundLoss();
+    return findCounts(attempt) == null
+        ? roundLoss
+        : LossBounds.ZERO.add(attempt.lossBounds()).add(roundLoss);
+  }
+
+  private static @Nullable Counts findCounts(AttemptSummary attempt) {
+    FinishedPart finished = attempt.evidence().finishedPart();
+    return attempt.counts() == null && finished != null ? finished.counts() : attempt.counts();
   }
 
   public boolean hasUpperBound() {

@@ -1,7 +1,8 @@
 package org.lossmeter.result;
 
 /**
- * The rounds of one attempt by their result. The clean rounds of an invalid attempt do not count.
+ * The rounds of one attempt by their result. Of an invalid attempt, only {@link
+ * TrialResult#keptRounds} can be clean.
  *
  * @param conclusive rounds with the verdict loss or zero loss, including {@code recoveries}
  * @param withLoss conclusive rounds that lost writes, including {@code recoveriesWithLoss}
@@ -20,6 +21,20 @@ public record RoundTally(
     int unresolved,
     int uncovered) {
   public static final RoundTally NONE = new RoundTally(1, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** Adds the tally of {@code other} rounds of the same attempt. */
+  public RoundTally add(RoundTally other) {
+    return new RoundTally(
+        planned,
+        conclusive + other.conclusive,
+        withLoss + other.withLoss,
+        recoveries + other.recoveries,
+        recoveriesWithLoss + other.recoveriesWithLoss,
+        unplannedLosses + other.unplannedLosses,
+        inconclusive + other.inconclusive,
+        unresolved + other.unresolved,
+        uncovered + other.uncovered);
+  }
 
   public int countClean() {
     return conclusive - withLoss;

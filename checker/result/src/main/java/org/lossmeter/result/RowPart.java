@@ -11,6 +11,7 @@ import org.lossmeter.recording.LossBounds;
  * @param unplanned whether these are the rounds with such a loss, or all others
  * @param counts null if the attempt is invalid
  * @param roundLogOnlyAcks see {@link AttemptEvidence#roundLogOnlyAcks}
+ * @param finishedPart the share of {@link AttemptEvidence#finishedPart}, if the attempt is invalid
  */
 public record RowPart(
     boolean unplanned,
@@ -19,4 +20,5 @@ public record RowPart(
     @Nullable Counts counts,
     LossBounds lossBounds,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long roundLogOnlyAcks,
-    @Nullable WindowSummary worstWindow) {}
+    @Nullable WindowSummary worstWindow,
+    @Nullable FinishedPart finishedPart) {}

@@ -37,6 +37,7 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param roundLoss what the reads of an invalid trial had found, or null; its unread writes have no
  *     upper bound
  * @param roundFindings the parts of {@code roundLoss} and the other findings, by round
+ * @param keptRounds the finished rounds of an invalid trial that keep their verdicts
  * @param reasonDetails one description for each element of {@code reasons}
  * @param causes what the settings and events say about the cause of a loss
  * @param lostByNode lost writes by the node that acknowledged them
@@ -55,6 +56,8 @@ public record TrialResult(
     @Nullable LossBounds roundLoss,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<RoundFindings> roundFindings,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Round> keptRounds,
     List<String> reasonDetails,
     List<String> causes,
     Diagnosis diagnosis,
@@ -155,6 +158,11 @@ public record TrialResult(
   /** The accounting of one client's writes. */
   public record ClientCounts(int clientId, Counts counts) {}
 
+  /** Returns the rounds that have a verdict of their own. */
+  public List<Round> listJudgedRounds() {
+    return verdict == Verdict.INVALID ? keptRounds : rounds;
+  }
+
   public TrialResult withDiagnosis(List<String> newCauses, Diagnosis newDiagnosis) {
     return withCauses(newCauses).withDiagnosis(newDiagnosis);
   }
@@ -176,6 +184,7 @@ public record TrialResult(
         null,
         LossBounds.ZERO.equals(roundLoss) ? null : roundLoss,
         roundFindings,
+        List.of(),
         details,
         List.of(),
         Diagnosis.NONE,
@@ -231,6 +240,7 @@ public record TrialResult(
         counts,
         lossBounds,
         null,
+        List.of(),
         List.of(),
         reasons.listDetails(),
         List.of(),

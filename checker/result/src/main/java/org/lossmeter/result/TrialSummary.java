@@ -91,7 +91,7 @@ public record TrialSummary(
   /** Returns the {@code fault.count} of the attempts, or 1 if there is none. */
   public static int countRoundsPerTrial(List<TrialSummary> trials) {
     return listAttempts(trials).stream()
-        .mapToInt(attempt -> attempt.evidence().rounds().planned())
+        .mapToInt(attempt -> attempt.evidence().describeOrigin().plannedRounds())
         .max()
         .orElse(1);
   }

@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Failures;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.Phase;
+import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.ClusterSetup;
@@ -35,6 +37,8 @@ public final class TrialController {
   private static final LogKey<ClusterSetup.Result> SETUP_END =
       new LogKey<>("setup/end", ClusterSetup.Result.class);
   private static final LogKey<String> CHECKSUMS = new LogKey<>("recording", String.class);
+
+  private static final LogKey<String> ABORT = new LogKey<>("abort", String.class);
 
   private final ControllerPorts ports;
   private final TrialContext context;
@@ -69,8 +73,25 @@ public final class TrialController {
         .thenApply(unused -> Optional.<Invalidity>empty())
         .exceptionallyCompose(
             failure -> describeAbort(Failures.unwrapFailure(failure)).thenApply(Optional::of))
-        .applyToEither(machineFailure.thenApply(Optional::of), this::finishAttempt)
+        .applyToEither(machineFailure.thenApply(Optional::of), Function.identity())
+        .thenCompose(
+            abort ->
+                abort
+                    .map(this::confirmMajority)
+                    .orElseGet(() -> CompletableFuture.completedFuture(abort)))
+        .thenApply(this::finishAttempt)
         .whenComplete((progress, failure) -> timers.cancelAll());
+  }
+
+  /** The finished rounds keep their verdicts only if the ledger can still commit a decision. */
+  private CompletableFuture<Optional<Invalidity>> confirmMajority(Invalidity abort) {
+    if (abort.cause() == null || loadPhase == null || loadPhase.listFinishedRounds().isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.of(abort));
+    }
+    return context
+        .timers()
+        .awaitReply(context.log().decideValue(ABORT, abort.detail()), AgentGroup.REPLY_TIMEOUT)
+        .handle((detail, failure) -> Optional.of(abort.withMajorityConfirmed(failure == null)));
   }
 
   private AttemptProgress finishAttempt(Optional<Invalidity> abort) {

@@ -10,6 +10,7 @@ import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.campaign.AutoRate;
+import org.lossmeter.report.campaign.ContinuedSettings;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
@@ -93,7 +94,8 @@ public final class AttemptReader {
         directory,
         trial.attemptId(),
         trial.buildVersion(),
-        RecordedSettings.computeDigest(AutoRate.restorePlannedSettings(trial)),
+        RecordedSettings.computeDigest(
+            AutoRate.restorePlannedSettings(ContinuedSettings.restorePlannedSettings(trial))),
         recordingDigest,
         result.verdict(),
         result.reasons(),

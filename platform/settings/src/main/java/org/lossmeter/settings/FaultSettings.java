@@ -1,6 +1,7 @@
 package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param varied whether a preset uses its varied schedule; null for the default
  * @param replayRound the round whose draw the trial's only round uses
  */
+@RecordBuilder
 public record FaultSettings(
     String type,
     @JsonProperty("steps") FaultSchedule schedule,
@@ -21,7 +23,8 @@ public record FaultSettings(
     boolean requiresFailover,
     int count,
     @Nullable Boolean varied,
-    @Nullable Integer replayRound) {
+    @Nullable Integer replayRound)
+    implements FaultSettingsBuilder.With {
 
   /** The settings of a format 1 recording have no {@code count}. */
   public FaultSettings {

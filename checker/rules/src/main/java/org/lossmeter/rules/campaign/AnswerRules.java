@@ -91,7 +91,8 @@ record AnswerRules(
     return (control.hasFinding(Kind.CONTROL_WITHOUT_LOSS)
             || control.hasFinding(Kind.NOTHING_PLANTED))
         && (sharesCampaign(profile, control)
-            || control.listAttempts().stream().anyMatch(AttemptRules::isComplete));
+            || control.trials().stream()
+                .anyMatch(trial -> AttemptChain.hasCompleteChain(trial.attempts())));
   }
 
   private static boolean sharesCampaign(ProfileSummary profile, ProfileSummary other) {

@@ -1,6 +1,8 @@
 package org.lossmeter.rules.campaign;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
@@ -9,15 +11,16 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Continuation;
 import org.lossmeter.result.Counts;
-import org.lossmeter.result.Expectation;
+import org.lossmeter.result.FinishedPart;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialResult.Round;
 import org.lossmeter.result.Verdict;
 
 /** Decides what a campaign takes from one attempt, so that a rerun hides nothing. */
 public final class AttemptRules {
-  private static final int MIN_CONCLUSIVE_PERCENT = 90;
 
   private AttemptRules() {}
 
@@ -38,25 +41,49 @@ public final class AttemptRules {
             ? SampleRules.tallyFindings(plannedCount, result, stoppedByHarness)
             : SampleRules.tallyRounds(
                 plannedCount, result.rounds(), round -> SampleRules.classifyRound(result, round));
-    return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate);
+    return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate)
+        .withFinishedPart(findFinishedPart(result));
   }
 
-  /**
-   * Returns whether the attempt's trial needs no rerun. A loss decides a profile under test even in
-   * an invalid attempt, but only a valid one passes a control or a calibration.
-   */
-  public static boolean completesTrial(AttemptSummary attempt, Expectation expectation) {
-    return isComplete(attempt)
-        || (expectation == Expectation.ZERO_LOSS && attempt.evidence().rounds().withLoss() > 0);
+  /** A valid attempt also has one if an interruption or a failed machine ended its rounds. */
+  private static @Nullable FinishedPart findFinishedPart(TrialResult result) {
+    List<Round> finished = result.keptRounds();
+    Observations observed = Objects.requireNonNull(result.trial()).observations();
+    if (result.verdict() != Verdict.INVALID
+        && observed != null
+        && (observed.interrupted()
+            || SampleRules.wasDisturbedByMachine(
+                result, result.rounds().get(result.rounds().size() - 1)))) {
+      finished =
+          result.rounds().stream()
+              .filter(round -> round.number() <= observed.rounds().size())
+              .filter(round -> observed.getRound(round.number()).findFirstInjection().isPresent())
+              .filter(
+                  round ->
+                      round.verdict().isConclusive()
+                          || !SampleRules.wasDisturbedByMachine(result, round))
+              .toList();
+    }
+    return finished.isEmpty()
+        ? null
+        : new FinishedPart(
+            finished.size(),
+            finished.stream()
+                .flatMap(round -> Stream.ofNullable(round.counts()))
+                .reduce(Counts.ZERO, Counts::add));
   }
 
-  /** Returns whether the attempt is valid, and found a loss or has enough conclusive rounds. */
+  /** Returns whether the attempt found a loss, or enough of its own rounds are conclusive. */
   public static boolean isComplete(AttemptSummary attempt) {
-    RoundTally rounds = attempt.evidence().rounds();
-    return attempt.verdict().isConclusive()
-        || (attempt.verdict() == Verdict.INCONCLUSIVE
-            && !attempt.evidence().interrupted()
-            && rounds.conclusive() * 100L >= (long) rounds.planned() * MIN_CONCLUSIVE_PERCENT);
+    AttemptEvidence evidence = attempt.evidence();
+    return new AttemptChain(
+            new Continuation(evidence.seed(), evidence.rounds().planned()), List.of(attempt))
+        .isComplete();
+  }
+
+  /** Returns whether the attempt's rounds have verdicts, so that they can be evidence of safety. */
+  static boolean hasJudgedRounds(AttemptSummary attempt) {
+    return attempt.verdict() != Verdict.INVALID || attempt.evidence().finishedPart() != null;
   }
 
   /** Returns whether the attempt found no loss, but rules out a yes whatever a rerun finds. */

@@ -58,9 +58,7 @@ public final class CampaignRules {
             trials,
             trial ->
                 trial.pending()
-                    || trial.attempts().stream()
-                        .noneMatch(
-                            attempt -> AttemptRules.completesTrial(attempt, trial.expectation())));
+                    || !AttemptChain.completesTrial(trial.attempts(), trial.expectation()));
     return Stream.of(
             new ProfileFinding(Kind.LOSS, underTest ? totals.countWithLoss() : 0),
             new ProfileFinding(
@@ -73,7 +71,9 @@ public final class CampaignRules {
   }
 
   private static boolean hasPlannedLoss(AttemptSummary attempt) {
-    return attempt.verdict() == Verdict.LOSS && !AttemptRules.hasUnplannedLoss(attempt);
+    return AttemptRules.hasJudgedRounds(attempt)
+        && AttemptChain.hasLoss(attempt)
+        && !AttemptRules.hasUnplannedLoss(attempt);
   }
 
   private static boolean hasPlantedLoss(AttemptSummary attempt) {

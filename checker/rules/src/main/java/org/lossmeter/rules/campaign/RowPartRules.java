@@ -72,7 +72,8 @@ public final class RowPartRules {
                       .filter(window -> numbers.contains(window.round()))
                       .map(WindowSummary::of)
                       .min(WindowSummary.WORST_FIRST)
-                      .orElse(null)));
+                      .orElse(null),
+                  /* finishedPart= */ null));
         });
     return parts;
   }
@@ -87,18 +88,24 @@ public final class RowPartRules {
     List<RowPart> parts = new ArrayList<>();
     groups.forEach(
         (unplanned, rounds) -> {
+          List<Integer> numbers = rounds.stream().map(RoundFindings::number).toList();
+          List<TrialResult.Round> kept =
+              result.keptRounds().stream()
+                  .filter(round -> numbers.contains(round.number()))
+                  .toList();
           AttemptEvidence evidence =
               AttemptRules.assessAttempt(
-                  result.withRoundFindings(rounds).withRoundLoss(null), null);
+                  result.withRoundFindings(rounds).withKeptRounds(kept).withRoundLoss(null), null);
           parts.add(
               new RowPart(
                   unplanned,
-                  rounds.stream().map(RoundFindings::number).toList(),
+                  numbers,
                   evidence.rounds(),
                   /* counts= */ null,
                   RoundFindings.sumLossBounds(rounds),
                   evidence.roundLogOnlyAcks(),
-                  /* worstWindow= */ null));
+                  /* worstWindow= */ null,
+                  evidence.finishedPart()));
         });
     return parts;
   }
@@ -114,7 +121,8 @@ public final class RowPartRules {
       return selected.withEvidence(
           evidence
               .withRoundLoss(LossBounds.ZERO.equals(part.lossBounds()) ? null : part.lossBounds())
-              .withRoundLogOnlyAcks(part.roundLogOnlyAcks()));
+              .withRoundLogOnlyAcks(part.roundLogOnlyAcks())
+              .withFinishedPart(part.finishedPart()));
     }
     // The planned part lacks some of the rounds, so its verdict is never zero loss.
     return selected

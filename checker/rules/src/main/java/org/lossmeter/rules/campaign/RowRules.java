@@ -1,9 +1,7 @@
 package org.lossmeter.rules.campaign;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.Reason;
@@ -59,39 +57,50 @@ public final class RowRules {
 
   /** Returns the clean rounds that count in the bound of the row of {@code trials}. */
   static RoundSample sampleRounds(List<TrialSummary> trials, int eventCount) {
-    return new RoundSample(countOncePerSeed(trials, RowRules::countCleanRounds), eventCount);
+    return new RoundSample(countPerChain(trials, RowRules::countCleanRounds), eventCount);
   }
 
   /** Like {@link #sampleRounds}, without the recoveries. */
   static RoundSample sampleFailovers(List<TrialSummary> trials, int eventCount) {
     return new RoundSample(
-        countOncePerSeed(trials, attempt -> attempt.evidence().rounds().countCleanFailovers()),
+        countPerChain(trials, attempt -> attempt.evidence().rounds().countCleanFailovers()),
         eventCount);
   }
 
-  /** Takes each whole attempt as one round. */
+  /** Takes each whole attempt, with its continuations, as one round. */
   private static RoundSample sampleTrials(List<TrialSummary> trials, int sharedAttemptCount) {
     return new RoundSample(
-        countOncePerSeed(
-            trials,
-            attempt -> AttemptRules.isComplete(attempt) && !mayHaveLostWrites(attempt) ? 1 : 0),
+        listCleanChains(trials).stream().map(chain -> isCleanTrial(chain) ? 1 : 0).toList(),
         Lists.countMatches(TrialSummary.listAttempts(trials), RowRules::mayHaveLostWrites)
             + sharedAttemptCount);
   }
 
   /**
-   * Attempts with one seed draw the same rounds, so only the largest is evidence against loss. An
-   * attempt without a clean round gets no element.
+   * The rounds of a continuation may be correlated with those of the attempt that it continues, so
+   * both form one element. A chain without a clean round gets none.
    */
-  private static List<Integer> countOncePerSeed(
-      List<TrialSummary> trials, ToIntFunction<AttemptSummary> counter) {
-    Map<Long, Integer> countsBySeed = new LinkedHashMap<>();
-    for (AttemptSummary attempt : TrialSummary.listAttempts(trials)) {
-      if (countCleanRounds(attempt) > 0) {
-        countsBySeed.merge(attempt.evidence().seed(), counter.applyAsInt(attempt), Math::max);
-      }
-    }
-    return List.copyOf(countsBySeed.values());
+  private static List<Integer> countPerChain(
+      List<TrialSummary> trials, ToLongFunction<AttemptSummary> counter) {
+    return listCleanChains(trials).stream()
+        .map(chain -> (int) AttemptChain.sumOncePerSeed(chain.attempts(), counter))
+        .toList();
+  }
+
+  /** Of several attempts with one seed, the clean one is the sample and the other an event. */
+  private static boolean isCleanTrial(AttemptChain chain) {
+    List<AttemptSummary> clean =
+        chain.attempts().stream().filter(attempt -> !mayHaveLostWrites(attempt)).toList();
+    return new AttemptChain(chain.origin(), clean).isComplete()
+        && AttemptChain.sumOncePerSeed(clean, attempt -> 1)
+            == AttemptChain.sumOncePerSeed(chain.attempts(), attempt -> 1);
+  }
+
+  /** Chains of several campaigns that have one seed are the same sample. */
+  private static List<AttemptChain> listCleanChains(List<TrialSummary> trials) {
+    return AttemptChain.listChains(TrialSummary.listAttempts(trials)).stream()
+        .filter(
+            chain -> chain.attempts().stream().anyMatch(attempt -> countCleanRounds(attempt) > 0))
+        .toList();
   }
 
   private static int countCleanRounds(AttemptSummary attempt) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Lists;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
@@ -111,7 +112,7 @@ public final class SampleRules {
     };
   }
 
-  /** Classifies {@code round} with the harness failures that the valid {@code result} records. */
+  /** Classifies {@code round} with the harness failures that {@code result} records. */
   public static RoundClass classifyRound(TrialResult result, Round round) {
     return round.verdict().isConclusive()
         ? classifyRound(round)
@@ -142,8 +143,14 @@ public final class SampleRules {
   /** Counts the rounds that an invalid attempt leaves in the sample. */
   static RoundTally tallyFindings(int plannedCount, TrialResult result, boolean harnessFailed) {
     Invalidity invalidity = result.trial() == null ? null : result.trial().invalidity();
-    List<RoundClass> classes =
+    Set<Integer> keptNumbers =
+        result.keptRounds().stream().map(Round::number).collect(Collectors.toSet());
+    List<RoundFindings> findings =
         result.roundFindings().stream()
+            .filter(round -> !keptNumbers.contains(round.number()))
+            .toList();
+    List<RoundClass> classes =
+        findings.stream()
             // Unless the harness failed, the attempt itself counts for its unfinished round.
             .filter(round -> harnessFailed || round.finished() || round.issued() > 0)
             .map(
@@ -153,7 +160,7 @@ public final class SampleRules {
                         harnessFailed,
                         invalidity != null && invalidity.hasDisturbedRound(round.number())))
             .toList();
-    if (classes.isEmpty() && result.roundLoss() != null) {
+    if (classes.isEmpty() && keptNumbers.isEmpty() && result.roundLoss() != null) {
       // Only the sum of the rounds' bounds is known.
       classes = List.of(result.roundLoss().lower() > 0 ? RoundClass.LOSS : RoundClass.UNRESOLVED);
     }
@@ -161,15 +168,16 @@ public final class SampleRules {
     int unresolvedCount = Collections.frequency(classes, RoundClass.UNRESOLVED);
     int uncoveredCount = Collections.frequency(classes, RoundClass.UNCOVERED);
     return new RoundTally(
-        plannedCount,
-        lossCount,
-        lossCount,
-        0,
-        0,
-        Lists.countMatches(result.roundFindings(), SampleRules::hasUnplannedLoss),
-        unresolvedCount + uncoveredCount,
-        unresolvedCount,
-        uncoveredCount);
+            plannedCount,
+            lossCount,
+            lossCount,
+            0,
+            0,
+            Lists.countMatches(findings, SampleRules::hasUnplannedLoss),
+            unresolvedCount + uncoveredCount,
+            unresolvedCount,
+            uncoveredCount)
+        .add(tallyRounds(plannedCount, result.keptRounds(), round -> classifyRound(result, round)));
   }
 
   public static RoundTally tallyRounds(
@@ -194,7 +202,7 @@ public final class SampleRules {
         Collections.frequency(inconclusive, RoundClass.UNCOVERED));
   }
 
-  private static boolean wasDisturbedByMachine(TrialResult result, Round round) {
+  static boolean wasDisturbedByMachine(TrialResult result, Round round) {
     TrialRecord trial = Objects.requireNonNull(result.trial());
     return trial.observations() != null
         && HarnessFailureRules.of(trial).hasFailedInRound(round.number());

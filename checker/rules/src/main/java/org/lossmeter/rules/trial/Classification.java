@@ -29,13 +29,28 @@ public final class Classification {
         rounds.reads.stream().map(read -> new CoveredRead(read.covered(), read.rows())).toList(),
         rounds.hasFinalRead()
             ? new ReadRows(rounds.recording.state(), rounds.recording.log())
-            : null);
+            : null,
+        rounds.hasFinalRead()
+            ? List.of()
+            : rounds.reads.stream()
+                .filter(Rounds.Read::settled)
+                .map(read -> new CoveredRead(read.covered(), read.rows()))
+                .toList());
   }
 
   /**
    * Classifies the writes. Without a {@code finalRead}, a write is present unless a read lacked it.
    */
   public Classification(Outcomes outcomes, List<CoveredRead> reads, @Nullable ReadRows finalRead) {
+    this(outcomes, reads, finalRead, List.of());
+  }
+
+  /** {@code lastReads} together stand for a missing final read, for the writes that they cover. */
+  private Classification(
+      Outcomes outcomes,
+      List<CoveredRead> reads,
+      @Nullable ReadRows finalRead,
+      List<CoveredRead> lastReads) {
     this.outcomes = outcomes;
     IdentitySet acknowledged = getIdentities(Outcome.ACKNOWLEDGED);
     // Absent means not in a read's state, and missing means in neither its state nor its log.
@@ -51,6 +66,17 @@ public final class Classification {
     absent = absent.intersect(promised);
     missing = missing.intersect(promised);
 
+    if (!lastReads.isEmpty()) {
+      IdentitySet neverReturned =
+          unionSets(lastReads, CoveredRead::covered)
+              .intersect(outcomes.getIssued())
+              .subtract(unionSets(lastReads, read -> read.rows().state().valid()));
+      absent.addRanges(neverReturned);
+      missing.addRanges(
+          neverReturned
+              .subtract(promised)
+              .subtract(unionSets(lastReads, read -> read.rows().log().valid())));
+    }
     if (finalRead != null) {
       IdentitySet finallyAbsent = outcomes.getIssued().subtract(finalRead.state().valid());
       absent = absent.union(finallyAbsent);
@@ -113,6 +139,11 @@ public final class Classification {
                     uncovered.indeterminate[group],
                     uncovered.logOnly[group]))
         .toList();
+  }
+
+  private static IdentitySet unionSets(
+      List<CoveredRead> reads, Function<CoveredRead, IdentitySet> selector) {
+    return IdentitySet.unionAll(reads.stream().map(selector).toList());
   }
 
   private OutcomeCounts countOutcome(Outcome outcome, Function<IdentitySet, long[]> counter) {

@@ -32,13 +32,15 @@ public final class Reconciler {
           invalidity.afterFinalRead()
               ? recording.withTrial(recording.trial().withInvalidity(null))
               : recording;
-      return TrialResult.createInvalid(invalidity, recording.trial(), listRoundFindings(judged));
+      return TrialResult.createInvalid(invalidity, recording.trial(), listRoundFindings(judged))
+          .withKeptRounds(listKeptRounds(recording, invalidity));
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
     AnomalyFinder finder = new AnomalyFinder(rounds, classes);
     UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes, /* olderAckCount= */ 0);
-    List<Round> results = decideRounds(rounds, classes, finder, unverified);
+    List<Round> results =
+        decideRounds(rounds, classes, finder, unverified, /* withEvidence= */ true);
     Reasons reasons = Reasons.mergeRounds(results);
     String earlyEnd = rounds.observations.earlyEnd();
     int plannedCount = recording.trial().countPlannedRounds();
@@ -71,7 +73,12 @@ public final class Reconciler {
     UnverifiedAcks unverified = new UnverifiedAcks(rounds, classes, olderAckCount);
     List<RoundFindings> findings = new ArrayList<>();
     for (Round round :
-        decideRounds(rounds, classes, new AnomalyFinder(rounds, classes), unverified)) {
+        decideRounds(
+            rounds,
+            classes,
+            new AnomalyFinder(rounds, classes),
+            unverified,
+            rounds.hasFinalRead())) {
       findings.add(
           round.toFindings(
               rounds.isFinished(round.number()),
@@ -88,14 +95,36 @@ public final class Reconciler {
     return findings;
   }
 
+  private static List<Round> listKeptRounds(Recording recording, Invalidity invalidity) {
+    if (!KeptRounds.mayKeepRounds(recording.trial(), invalidity)) {
+      return List.of();
+    }
+    Rounds rounds = new Rounds(recording);
+    Classification classes = new Classification(rounds);
+    return KeptRounds.selectRounds(
+        rounds,
+        invalidity,
+        decideRounds(
+            rounds,
+            classes,
+            new AnomalyFinder(rounds, classes),
+            new UnverifiedAcks(rounds, classes, /* olderAckCount= */ 0),
+            /* withEvidence= */ true));
+  }
+
   /** These rules need no read. */
   private static void checkLastRound(Rounds rounds, Reasons reasons) {
     EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
     MissedFailoverRule.checkLastRound(rounds, reasons);
   }
 
+  /** A round's verdict can be trusted to be zero loss only {@code withEvidence}. */
   private static List<Round> decideRounds(
-      Rounds rounds, Classification classes, AnomalyFinder finder, UnverifiedAcks unverified) {
+      Rounds rounds,
+      Classification classes,
+      AnomalyFinder finder,
+      UnverifiedAcks unverified,
+      boolean withEvidence) {
     List<Round> results = new ArrayList<>();
     List<Counts> countsByRound = classes.countWrites(rounds::countByRound);
     for (int number : rounds.listReadRounds()) {
@@ -113,12 +142,12 @@ public final class Reconciler {
       if (number == rounds.recordedRoundCount) {
         checkLastRound(rounds, reasons);
       }
-      if (rounds.hasFinalRead()) {
+      if (withEvidence) {
         rules.checkEvidence(reasons);
       } else if (observed.read() != null && observed.findFirstInjection().isPresent()) {
         new FailoverRules(rules, rounds.history, reasons).checkFailover();
       }
-      if (!rounds.hasFinalRead() && counts.lost() > 0) {
+      if (!withEvidence && counts.lost() > 0) {
         rules.checkUnplannedEvents(reasons);
       }
       new StallRules(observed, rounds.observations.roles(), rounds.agentPauses)

@@ -24,7 +24,7 @@ public final class VerdictRules {
     return Optional.ofNullable(trial.invalidity());
   }
 
-  private static boolean hasKeptMajority(@Nullable SealEvidence seal) {
+  static boolean hasKeptMajority(@Nullable SealEvidence seal) {
     return seal != null && seal.longestQuorumGapMillis() <= seal.quorumTimeoutMillis();
   }
 

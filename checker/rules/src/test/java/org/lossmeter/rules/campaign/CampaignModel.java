@@ -21,9 +21,11 @@ import org.lossmeter.result.CalibrationOutcome;
 import org.lossmeter.result.CampaignAssessment;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignScope;
+import org.lossmeter.result.Continuation;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.FinishedPart;
 import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.ProfileSummary;
@@ -79,6 +81,8 @@ final class CampaignModel {
     CalibrationOutcome.Status calibration;
     ReplicationObservation replication;
     Diagnosis diagnosis = Diagnosis.NONE;
+    FinishedPart finishedPart;
+    Continuation continuation;
 
     void loseWrites() {
       verdict = Verdict.LOSS;
@@ -106,6 +110,23 @@ final class CampaignModel {
     void stopByHarness() {
       endInvalid();
       stoppedByHarness = true;
+    }
+
+    /** The attempt ends invalid, and keeps {@code roundCount} rounds of 10 writes each. */
+    void loseMachineAfter(int roundCount) {
+      verdict = Verdict.INVALID;
+      stoppedByHarness = true;
+      conclusive = roundCount;
+      long count = 10L * roundCount;
+      finishedPart =
+          new FinishedPart(
+              roundCount, new Counts(count, count, 0, 0, count, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+    }
+
+    void continueAttempt(long firstSeed, int roundCount) {
+      continuation = new Continuation(firstSeed, planned);
+      planned = roundCount;
+      conclusive = roundCount;
     }
 
     AttemptSummary summarize(String plannedDigest) {
@@ -165,7 +186,9 @@ final class CampaignModel {
               0,
               0,
               servers,
-              serversChanged),
+              serversChanged,
+              finishedPart,
+              continuation),
           replication == null
               ? diagnosis
               : new Diagnosis(

@@ -118,8 +118,16 @@ public final class EventCollector {
 
   /** Updates the events of the machines that host a worker or the built-in manager. */
   public CompletableFuture<?> fetchWorkerEvents() {
-    CompletableFuture<?> transfer =
-        fetchEvents(agents.getHosts(reporters), agents.getHosts(reporters));
+    return fetchRoundEvents(agents.getHosts(reporters));
+  }
+
+  /** Updates the events of every machine that hosts more than ledger nodes. */
+  public CompletableFuture<?> fetchRequiredEvents() {
+    return fetchRoundEvents(agents.listRequiredAgents());
+  }
+
+  private CompletableFuture<?> fetchRoundEvents(List<AgentPort> sources) {
+    CompletableFuture<?> transfer = fetchEvents(sources, sources);
     if (reporters.contains(MANAGER)) {
       timers.superviseTask(transfer.thenCompose(unused -> saveManagerEvents()));
     }
@@ -131,14 +139,24 @@ public final class EventCollector {
     return listEvents(agents.getHosts(reporters), untilMillis);
   }
 
-  /** Returns the pauses that were fetched from the agents that host no worker and no manager. */
-  public List<Event> listOtherAgentPauses() {
-    List<AgentPort> reportingAgents = agents.getHosts(reporters);
-    return agents.listRequiredAgents().stream()
-        .filter(agent -> !reportingAgents.contains(agent))
-        .flatMap(agent -> getMachine(agent).events.stream())
-        .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))
-        .toList();
+  /** Like {@link #listWorkerEvents}, for the other machines of {@link #fetchRequiredEvents}. */
+  public List<Event> listOtherEvents(long untilMillis) {
+    List<Event> events = new ArrayList<>();
+    for (AgentPort agent : agents.listRequiredAgents()) {
+      if (!agents.getHosts(reporters).contains(agent)) {
+        Machine machine = getMachine(agent);
+        events.addAll(machine.events);
+        if (machine.completeMillis < untilMillis) {
+          events.add(createGap(/* process= */ "", machine.completeMillis));
+        }
+      }
+    }
+    return events;
+  }
+
+  private static Event createGap(String process, long completeMillis) {
+    return new Event(Role.CONTROLLER.formatName(1), EventKinds.EVENTS_MISSING, process, Map.of())
+        .withMillis(completeMillis);
   }
 
   private CompletableFuture<?> saveManagerEvents() {
@@ -175,9 +193,7 @@ public final class EventCollector {
       }
       long completeMillis = Math.min(fetchedMillis, machine.clock.findMeasuredEndMillis());
       if (completeMillis < untilMillis) {
-        events.add(
-            new Event(Role.CONTROLLER.formatName(1), EventKinds.EVENTS_MISSING, reporter, Map.of())
-                .withMillis(completeMillis));
+        events.add(createGap(reporter, completeMillis));
       }
     }
     return events;

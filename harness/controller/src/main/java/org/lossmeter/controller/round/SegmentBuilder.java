@@ -99,12 +99,10 @@ record SegmentBuilder(
   }
 
   private List<Event> selectEvents(long startMillis, long endMillis) {
+    long untilMillis = Math.min(endMillis, context.clock().getMillis());
     return Stream.concat(
-            context
-                .events()
-                .listWorkerEvents(Math.min(endMillis, context.clock().getMillis()))
-                .stream(),
-            context.events().listOtherAgentPauses().stream())
+            context.events().listWorkerEvents(untilMillis).stream(),
+            context.events().listOtherEvents(untilMillis).stream())
         .map(
             event ->
                 event.kind().equals(EventKinds.EVENTS_MISSING)

@@ -46,7 +46,7 @@ final class SegmentPublisher {
   /** Publishes the last finished round. The ledger has decided its read and its roles. */
   CompletableFuture<?> publishClosedRound() {
     int number = finishedRoundCount.getAsInt();
-    return awaitEvidence(context.events().fetchWorkerEvents())
+    return awaitEvidence(context.events().fetchRequiredEvents())
         .thenCompose(complete -> buildSegment(number, SegmentId.Kind.CLOSED))
         .thenCompose(this::copySegment);
   }

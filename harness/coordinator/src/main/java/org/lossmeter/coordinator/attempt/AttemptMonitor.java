@@ -94,7 +94,8 @@ final class AttemptMonitor {
       superviseController(poll, elapsed);
       distributePlan(poll.listActiveAgents());
       if (context.cancellation().isCancelled() && !requestStop(poll)) {
-        return InvalidityRules.describeInterruption(context.cancellation().getCause());
+        return poll.confirmMajority(
+            InvalidityRules.describeInterruption(context.cancellation().getCause()));
       }
       awaitNextPoll();
     }

@@ -12,12 +12,14 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /**
  * One poll of an attempt's agents, and the rules that end the attempt. Pure.
@@ -70,6 +72,24 @@ public record AttemptPoll(
     }
     return Optional.of(
         lostAgents.isEmpty() ? undelivered : InvalidityRules.describeLostAgents(detail));
+  }
+
+  /** Records with the coordinator's own reason {@code end} whether most ledger nodes still run. */
+  Invalidity confirmMajority(Invalidity end) {
+    long runningCount =
+        statuses.values().stream()
+            .filter(AttemptStatus::active)
+            .flatMap(status -> status.processes().stream())
+            .filter(process -> process.role() == Role.LEDGER)
+            .filter(node -> node.running() && node.ready() && node.stoppedMillis() == 0)
+            .map(ProcessStatus::name)
+            .distinct()
+            .count();
+    return end.cause() != null
+            && hasFaultBegun()
+            && 2 * runningCount > plan.settings().ledger().nodes()
+        ? end.withMajorityConfirmed(true)
+        : end;
   }
 
   /** Returns a failure after which the attempt cannot reach a result. */

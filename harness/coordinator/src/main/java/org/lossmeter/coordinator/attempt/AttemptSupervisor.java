@@ -54,6 +54,11 @@ public final class AttemptSupervisor {
         return Optional.of(poll.attributeError(progress.abort(), faults));
       }
     }
+    return findUnreportedEnd(poll, faults, elapsed, stopped).map(poll::confirmMajority);
+  }
+
+  private Optional<Invalidity> findUnreportedEnd(
+      AttemptPoll poll, List<UnplannedFault> faults, Duration elapsed, Invalidity stopped) {
     Optional<Invalidity> end =
         poll.findCompletion()
             .or(() -> poll.findFailedMachine(faults))

@@ -85,6 +85,7 @@ record AttemptKey(String trialId, int number, String attemptId) {
   static Map<String, String> createLabels(
       CampaignIdentity identity, CampaignTrial trial, int number) {
     Map<String, String> labels = new HashMap<>(identity.toLabels());
+    labels.putAll(trial.continuationLabels());
     labels.put(PROFILE_LABEL, trial.profile());
     labels.put(EXPECTATION_LABEL, formatExpectation(trial.expectation()));
     labels.put(TRIAL_LABEL, trial.id());

@@ -1,18 +1,23 @@
 package org.lossmeter.coordinator.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Json;
+import org.lossmeter.report.campaign.ContinuedSettings;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.campaign.AttemptChain;
 import org.lossmeter.rules.campaign.Fingerprints;
 import org.lossmeter.settings.CampaignSettings;
+import org.lossmeter.settings.RemainingRounds;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -20,13 +25,33 @@ import org.lossmeter.settings.TrialSettings;
  *
  * @param id unique in the campaign, and safe as a file name
  * @param autoRateLimit the upper limit of a planned {@code load.rate: auto}; null for a fixed rate
+ * @param continuationLabels empty unless {@code settings} has only the remaining rounds
  */
 public record CampaignTrial(
     String id,
     String profile,
     Expectation expectation,
     TrialSettings settings,
-    @Nullable Long autoRateLimit) {
+    @Nullable Long autoRateLimit,
+    Map<String, String> continuationLabels) {
+  public CampaignTrial(
+      String id,
+      String profile,
+      Expectation expectation,
+      TrialSettings settings,
+      @Nullable Long autoRateLimit) {
+    this(id, profile, expectation, settings, autoRateLimit, Map.of());
+  }
+
+  /** Returns the part of this planned trial that {@code chain} has not finished. */
+  CampaignTrial selectRemainingRounds(AttemptChain chain) {
+    TrialSettings remaining =
+        RemainingRounds.shortenSettings(
+            settings, chain.countRemainingRounds(), chain.countFinishedWrites());
+    Map<String, String> labels = new HashMap<>(chain.origin().toLabels());
+    labels.putAll(ContinuedSettings.createLabels(settings, remaining));
+    return new CampaignTrial(id, profile, expectation, remaining, autoRateLimit, labels);
+  }
 
   /** No planned trial's ID contains it. */
   private static final char REPEAT_SEPARATOR = '.';
@@ -56,7 +81,12 @@ public record CampaignTrial(
 
   CampaignTrial withRate(long measuredRate) {
     return new CampaignTrial(
-        id, profile, expectation, settings.withRate(measuredRate), autoRateLimit);
+        id,
+        profile,
+        expectation,
+        settings.withRate(measuredRate),
+        autoRateLimit,
+        continuationLabels);
   }
 
   /**

@@ -25,6 +25,7 @@ import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptChain;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.Fingerprints;
 import org.lossmeter.rules.campaign.ShortfallRules;
@@ -47,6 +48,9 @@ final class TrialQueue {
     final Set<AttemptKey> unobserved = new HashSet<>();
     final NavigableMap<AttemptKey, AttemptSummary> finished = new TreeMap<>(AttemptKey.ORDER);
     boolean needsAttempt = true;
+
+    /** The attempts whose remaining rounds the next one runs; null if it runs all rounds. */
+    @Nullable AttemptChain openChain;
 
     Entry(CampaignTrial trial) {
       this.trial = trial;
@@ -75,8 +79,8 @@ final class TrialQueue {
   }
 
   /**
-   * Returns the trials that may start, in plan order. Until a profile with {@code load.rate: auto}
-   * has its rate, only one of its trials runs at a time.
+   * Returns the trials that may start, in plan order, each with only its remaining rounds. Until a
+   * profile with {@code load.rate: auto} has its rate, only one of its trials runs at a time.
    */
   List<CampaignTrial> listQueuedTrials() {
     Set<String> busyProfiles = new HashSet<>(runningProfiles.values());
@@ -84,7 +88,7 @@ final class TrialQueue {
     for (CampaignTrial queued : listQueuedTrials(MAX_LISTED_REPEAT_COUNT)) {
       CampaignTrial trial = rates.applyRate(queued);
       if (!trial.settings().load().autoRate() || busyProfiles.add(trial.profile())) {
-        trials.add(trial);
+        trials.add(selectRemainingRounds(trial));
       }
     }
     return trials;
@@ -210,7 +214,9 @@ final class TrialQueue {
     runningProfiles.remove(key);
     entry.finished.put(key, summary);
     shortfalls = null;
-    entry.needsAttempt = needsAttempt(entry.finished.values(), entry.trial);
+    entry.openChain =
+        AttemptChain.findOpenChain(entry.finished.values(), entry.trial.expectation()).orElse(null);
+    entry.needsAttempt = needsAttempt(entry);
     rates.recordAttempt(entry.trial, summary);
     findings.addAttempt(entry.trial, summary, revision);
     if (entry.trial.expectation() == Expectation.ZERO_LOSS) {
@@ -310,17 +316,34 @@ final class TrialQueue {
         && AttemptRules.isReplaceable(attempt);
   }
 
+  /** A trial that {@code --until-answer} is about to add has no entry yet. */
+  private CampaignTrial selectRemainingRounds(CampaignTrial trial) {
+    Entry entry = entries.get(trial.id());
+    return entry == null || entry.openChain == null
+        ? trial
+        : trial.selectRemainingRounds(entry.openChain);
+  }
+
   private static boolean isQueued(Entry entry) {
     return entry.needsAttempt && entry.running.isEmpty();
   }
 
-  private boolean needsAttempt(Collection<AttemptSummary> attempts, CampaignTrial trial) {
+  /**
+   * An attempt that is continued uses no rerun. It has finished a round, so the trial still ends.
+   */
+  private boolean needsAttempt(Entry entry) {
+    Collection<AttemptSummary> attempts = entry.finished.values();
+    CampaignTrial trial = entry.trial;
     long endedCount =
-        attempts.stream().filter(attempt -> !attempt.evidence().interrupted()).count();
+        attempts.stream()
+            .filter(
+                attempt ->
+                    !attempt.evidence().interrupted()
+                        && !AttemptChain.leavesRounds(attempt, trial.expectation()))
+            .count();
     long degradedCount =
         attempts.stream().filter(attempt -> isDegradedBeforeFault(trial, attempt)).count();
-    return attempts.stream()
-            .noneMatch(attempt -> AttemptRules.completesTrial(attempt, trial.expectation()))
+    return (entry.openChain != null || !AttemptChain.completesTrial(attempts, trial.expectation()))
         && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= plan.maxReruns();
   }
 

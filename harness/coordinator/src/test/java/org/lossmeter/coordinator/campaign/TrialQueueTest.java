@@ -16,13 +16,55 @@ class TrialQueueTest {
   private static final String TRIAL_ID = "0001-a-pause";
   private static final AttemptEvidence INTERRUPTED =
       new AttemptEvidence(
-          false, 0, true, true, true, RoundTally.NONE, null, 0, null, 0, 0, null, false);
+          false,
+          0,
+          true,
+          true,
+          true,
+          RoundTally.NONE,
+          null,
+          0,
+          null,
+          0,
+          0,
+          null,
+          false,
+          null,
+          null);
   private static final AttemptEvidence DEGRADED =
       new AttemptEvidence(
-          false, 0, false, false, false, RoundTally.NONE, null, 0, 9_000L, 0, 0, null, false);
+          false,
+          0,
+          false,
+          false,
+          false,
+          RoundTally.NONE,
+          null,
+          0,
+          9_000L,
+          0,
+          0,
+          null,
+          false,
+          null,
+          null);
   private static final AttemptEvidence SUSTAINED =
       new AttemptEvidence(
-          false, 0, true, false, false, RoundTally.NONE, null, 0, 700L, 0, 0, null, false);
+          false,
+          0,
+          true,
+          false,
+          false,
+          RoundTally.NONE,
+          null,
+          0,
+          700L,
+          0,
+          0,
+          null,
+          false,
+          null,
+          null);
 
   private TrialQueue queue =
       new TrialQueue(
@@ -152,7 +194,9 @@ class TrialQueueTest {
             0,
             0,
             null,
-            false);
+            false,
+            null,
+            null);
 
     trials.recordResult(
         new AttemptKey("0001-a-pause", 1, "id"),

@@ -34,7 +34,11 @@ public record TrialView(TrialResult result) {
   public String describeLoss() {
     Counts counts = result.counts();
     if (counts == null) {
-      return "The trial has no counts, because none could be trusted."
+      return (result.keptRounds().isEmpty()
+              ? "The trial has no counts, because none could be trusted."
+              : "The trial has no counts, but keeps the verdicts of "
+                  + formatCount(result.keptRounds().size(), "finished round")
+                  + ".")
           + (result.roundLoss() == null
               ? ""
               : " Its rounds lost "
@@ -90,8 +94,8 @@ public record TrialView(TrialResult result) {
   /** Returns how many rounds had each verdict; empty for a single round. */
   public String describeRounds() {
     Map<Verdict, Long> counts = new TreeMap<>();
-    result.rounds().forEach(round -> counts.merge(round.verdict(), 1L, Long::sum));
-    return hasRounds()
+    result.listJudgedRounds().forEach(round -> counts.merge(round.verdict(), 1L, Long::sum));
+    return hasRounds() || !result.keptRounds().isEmpty()
         ? counts.entrySet().stream()
             .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey().getLabel())
             .collect(Collectors.joining(", ", "Rounds: ", "."))

@@ -21,11 +21,14 @@ import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptChain;
 import org.lossmeter.settings.AnswerSettings;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -100,6 +103,7 @@ final class CampaignSimulation {
     assertThat(profiles).hasSize(1);
     Answer answer = profiles.get(0).answer();
     checkAnswer(result, answer);
+    result.trials().forEach(this::checkRoundCount);
     return new Summary(answer, attempts.size());
   }
 
@@ -129,6 +133,23 @@ final class CampaignSimulation {
     TrialInvariant.STORED_RECORDING_GIVES_SAME_ROUNDS.check(
         stored.rounds().equals(attempt.result().rounds()), stored.rounds());
     return AttemptReader.readSummary(directory, attemptDirectory, stored);
+  }
+
+  private void checkRoundCount(TrialSummary trial) {
+    int plannedCount = scenario.settings().fault().count();
+    for (AttemptChain chain : AttemptChain.listChains(trial.attempts())) {
+      List<AttemptEvidence> judged =
+          chain.attempts().stream()
+              .filter(
+                  attempt -> attempt.counts() != null || attempt.evidence().finishedPart() != null)
+              .map(AttemptSummary::evidence)
+              .toList();
+      TrialInvariant.PLANNED_ROUND_COUNTS_ONCE.check(
+          judged.stream().mapToInt(evidence -> evidence.rounds().conclusive()).sum() <= plannedCount
+              && chain.attempts().stream()
+                  .allMatch(attempt -> attempt.settingsDigest().equals(trial.settingsDigest())),
+          chain);
+    }
   }
 
   private void checkAnswer(CampaignResult result, Answer answer) {

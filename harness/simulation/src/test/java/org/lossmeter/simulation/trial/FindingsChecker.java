@@ -10,6 +10,7 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.result.TrialResult;
@@ -17,7 +18,9 @@ import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
 import org.lossmeter.rules.history.RunningFindings;
 import org.lossmeter.rules.history.SegmentList;
+import org.lossmeter.rules.history.UncommittedHistory;
 import org.lossmeter.rules.trial.Classification;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.Rounds;
 
@@ -92,6 +95,7 @@ final class FindingsChecker {
     if (result.verdict() != Verdict.INVALID) {
       checkAgreement(recording, result);
       checkSealedSegment(result);
+      checkKeptRounds(recording, result);
     }
     // A committed recording replaces the segments.
     if (recording.trial().seal() != null) {
@@ -101,6 +105,34 @@ final class FindingsChecker {
               : result.lossBounds();
       TrialInvariant.FINDINGS_AGREE_WITH_RESULT.check(
           lost.getCardinality() <= bounds.lower(), rounds + " exceed " + bounds);
+    }
+  }
+
+  /** Ends the attempt after its last closed segment, as a lost machine would. */
+  private void checkKeptRounds(Recording recording, TrialResult result) {
+    SegmentList unsealed = new SegmentList();
+    segments.listSegments().stream()
+        .filter(segment -> segment.id().kind() != SegmentId.Kind.SEALED)
+        .forEach(unsealed::addSegment);
+    TrialRecord aborted =
+        recording
+            .trial()
+            .withSeal(null)
+            .withLogReadable(false)
+            .withObservations(null)
+            .withInvalidity(InvalidityRules.describeLostAgents("").withMajorityConfirmed(true));
+    for (TrialResult.Round kept :
+        Reconciler.reconcile(UncommittedHistory.createRecording(aborted, List.of(), unsealed))
+            .keptRounds()) {
+      TrialResult.Round expected = result.rounds().get(kept.number() - 1);
+      if (kept.number() < result.rounds().size() && !expected.reasons().contains(Reason.ANOMALY)) {
+        TrialInvariant.KEPT_ROUND_AGREES_WITH_RESULT.check(
+            // An unanswered write may still arrive after the last closed round.
+            kept.verdict() == expected.verdict()
+                && listConclusions(kept.toFindings(true, List.of()))
+                    .equals(listConclusions(expected.toFindings(true, List.of()))),
+            kept + " instead of " + expected);
+      }
     }
   }
 

@@ -12,8 +12,11 @@ import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.STOPPED_PROCESS;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
 /**
@@ -30,6 +33,40 @@ class MachineScenarioTest {
         .runUntilReached(
             "a second machine failed after a round without a manager",
             run -> run.countMachineFailures() == 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "REFUSING", "RESTARTED", "DISK_FULL"})
+  void failedMachineCostsOnlyTheRoundThatItDisturbs(MachineFailure.Kind kind) {
+    assertThat(
+            NamedScenario.createSafePreset("kill-9", 6)
+                .setLayout(Layout.COMPACT)
+                .addMachineFailure(kind, "database-1", 4, Stage.MARKER, 0, 2_000)
+                .runUntilReached(
+                    "the machine failed in round 4",
+                    run -> run.getResult().verdict() == Verdict.INVALID))
+        .allSatisfy(
+            run ->
+                assertThat(run.getResult().keptRounds())
+                    .extracting(TrialResult.Round::verdict)
+                    .containsExactly(Verdict.ZERO_LOSS, Verdict.ZERO_LOSS, Verdict.ZERO_LOSS));
+  }
+
+  /** The failure of the database's machine is noticed first, and so is the attempt's reason. */
+  @Test
+  void attemptThatAlsoLostItsLedgerMajorityKeepsNoRound() {
+    assertThat(
+            NamedScenario.createSafePreset("kill-9", 6)
+                .addMachineFailure(REFUSING, "database-1", 4, Stage.MARKER, 0, 0)
+                .addMachineFailure(LOST, "ledger-1", 4, Stage.MARKER, 0, 0)
+                .addMachineFailure(LOST, "ledger-2", 4, Stage.MARKER, 0, 0)
+                .runUntilReached(
+                    "three machines failed in round 4", run -> run.countMachineFailures() == 3))
+        .allSatisfy(
+            run -> {
+              assertThat(run.getResult().roundFindings()).hasSizeGreaterThanOrEqualTo(3);
+              assertThat(run.getResult().keptRounds()).isEmpty();
+            });
   }
 
   @Test

@@ -42,8 +42,8 @@ final class SampleChecker {
       long lostCount = losses.stream().mapToLong(loss -> loss.writeIds().size()).sum();
       TrialInvariant.TRUE_LOSS_IS_WITHIN_BOUNDS.check(
           lostCount <= result.lossBounds().upper(), losses);
-      result.rounds().forEach(this::checkRound);
     }
+    result.listJudgedRounds().forEach(this::checkRound);
     result.roundFindings().stream().filter(RoundFindings::finished).forEach(this::checkFindings);
     TrialInvariant.TRUE_LOSS_STAYS_IN_SAMPLE.check(
         countRoundsAgainstProfile() >= failures.countUnexcusedRounds(losses, result),

@@ -79,6 +79,7 @@ final class TrialChecker {
         previous = end;
       }
     }
+    checkKeptRounds(result, ends);
     if (scenario.machineFailures().isEmpty()) {
       checkOpenEffects(result.trial().observations());
     }
@@ -87,6 +88,17 @@ final class TrialChecker {
             || !scenario.safePreset()
             || scenario.isHarnessDisturbed(),
         result.verdict());
+  }
+
+  private void checkKeptRounds(TrialResult result, List<GroundTruth.RoundEnd> ends) {
+    for (TrialResult.Round round : result.keptRounds()) {
+      GroundTruth.RoundEnd previous =
+          round.number() == 1
+              ? new GroundTruth.RoundEnd(0, List.of(findInitialPrimary()), Set.of())
+              : ends.get(round.number() - 2);
+      new RoundChecker(settings, truth, previous, ends.get(round.number() - 1))
+          .checkRound(round, round.verdict());
+    }
   }
 
   /** A machine that pauses during set-up causes a failover before the load. */

@@ -60,6 +60,15 @@ enum TrialInvariant {
   LEDGER_MINORITY_CHANGES_NO_VERDICT,
   /** A failure is no unplanned fault of the rounds that ended before it. */
   FAILURE_KEEPS_EARLIER_VERDICTS,
+  /**
+   * A round that is clean if the attempt ends after it is also clean in the result, unless the
+   * final read or a later restore finds an anomaly.
+   */
+  KEPT_ROUND_AGREES_WITH_RESULT,
+
+  /** Continuations repeat no conclusive round, and are pooled under their trial's settings. */
+  PLANNED_ROUND_COUNTS_ONCE,
+
   /** The published rounds list no write twice. */
   FINDINGS_COUNT_A_WRITE_ONCE,
   /** A new primary lacked each write that any published version lists, and no revision drops it. */

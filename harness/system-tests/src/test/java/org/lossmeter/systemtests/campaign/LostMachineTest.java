@@ -18,6 +18,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
+import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -71,7 +72,7 @@ class LostMachineTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void lostOrRestartedAgentCostsOnlyARerun(boolean restart) throws Exception {
+  void lostOrRestartedAgentCostsOnlyOneRound(boolean restart) throws Exception {
     Path attempt =
         directory.resolve("out").resolve(readRunningAttempts().keySet().iterator().next());
     int index =
@@ -83,7 +84,14 @@ class LostMachineTest {
     }
 
     campaign.awaitExit(0);
-    List<AttemptSummary> attempts = fixture.readVerifiedResult("out").trials().get(0).attempts();
+    CampaignResult result = fixture.readVerifiedResult("out");
+    List<AttemptSummary> attempts = result.trials().get(0).attempts();
+    int keptCount = attempts.get(0).evidence().rounds().conclusive();
+    assertThat(keptCount).isPositive();
+    assertThat(attempts.get(1).evidence().rounds().planned()).isEqualTo(4 - keptCount);
+    assertThat(result.totals().failovers()).isEqualTo(4);
+    assertThat(result.totals().uncountedFaults()).isEqualTo(1);
+    assertThat(result.totals().hasUpperBound()).isTrue();
     assertThat(attempts.get(0).reasonDetails())
         .singleElement()
         .asString()

@@ -1,0 +1,57 @@
+package org.lossmeter.rules.trial;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.result.TrialResult.Round;
+import org.lossmeter.result.Verdict;
+
+/** Decides which finished rounds of an invalid attempt keep their verdicts. */
+final class KeptRounds {
+  private KeptRounds() {}
+
+  /**
+   * Requires positive evidence that the harness ended the attempt, and that the ledger had kept its
+   * majority until then.
+   */
+  static boolean mayKeepRounds(TrialRecord trial, Invalidity invalidity) {
+    return invalidity.cause() != null
+        && !invalidity.afterFinalRead()
+        && (trial.seal() == null
+            ? invalidity.majorityConfirmed()
+            : VerdictRules.hasKeptMajority(trial.seal()))
+        && !needsFinalRead(trial);
+  }
+
+  /** A continuation repeats a round that the failure disturbed, unless that round found a loss. */
+  static List<Round> selectRounds(Rounds rounds, Invalidity invalidity, List<Round> judged) {
+    return judged.stream()
+        .filter(round -> rounds.isFinished(round.number()))
+        .filter(
+            round ->
+                round.verdict() == Verdict.LOSS
+                    || !(invalidity.hasDisturbedRound(round.number())
+                        || lacksEvents(rounds, round.number())))
+        .toList();
+  }
+
+  /** Only the final read checks the accounts of transfers, and an application's own rows. */
+  private static boolean needsFinalRead(TrialRecord trial) {
+    JsonNode load = trial.settings().path("load");
+    return load.path("accounts").asInt() > 0 || load.hasNonNull("application");
+  }
+
+  /** An event that a segment lacks may have shown that the round's fault was not as planned. */
+  private static boolean lacksEvents(Rounds rounds, int number) {
+    RoundRules round = new RoundRules(rounds, number, rounds.observations.getRound(number));
+    long startMillis = round.findStartMillis();
+    long endMillis = round.observed().findEndMillis();
+    return rounds.recording.events().stream()
+        .filter(event -> event.kind().equals(EventKinds.EVENTS_MISSING))
+        .mapToLong(gap -> gap.readNumber(Event.MILLIS, 0))
+        .anyMatch(millis -> millis >= startMillis && millis < endMillis);
+  }
+}
