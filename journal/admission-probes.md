@@ -80,3 +80,23 @@ These varied preset rounds ran on four cores of a machine whose load average was
 | MySQL, semi-sync, 6 faults | 20 of 21 | The harness delayed a step |
 | Redis under Sentinel, 7 faults | 20 of 21 | The harness delayed a step |
 | PostgreSQL under Patroni, 2 partitions | 4 of 4, all with a loss | Three had `insufficient_acks` as well, and none when their samples were judged again with the allowance for reconnects |
+
+## What a waiting commit waits for
+
+The first rule counted every admitted probe with outstanding writes on a synchronous trial. A scripted trial showed two false `zero_loss`
+verdicts: commits that hang past the fallback timeout, and commits that wait past cancels which the network dropped.
+
+| Option | Result |
+|---|---|
+| Limit each wait to `replication.fallback_timeout` | It misses a hang under `never`, during which a lagging replica catches up, and a fallback that no setting announces |
+| Have the controller ask the primary, as 0.3.0 did | Its polls have gaps, and take another route than the load |
+| Have the probe ask the node | Chosen. It costs a SQL probe one more round trip. The checker no longer guesses from the settings whether a trial is synchronous |
+
+A dropped cancel is invisible to its sender, because PostgreSQL's protocol has no reply to one. Its effect is visible: the commit still waits after
+`load.timeout`. The wait therefore counts only until then, on servers that acknowledge a cancelled commit.
+
+One scripted round was thought to be needlessly inconclusive: an async primary that acknowledges nothing from 100 ms before a partition until its router
+disconnects, 500 ms after it. Each ack in that time would have been a lost write, so the verdict is right. The test now has both that case and one with a shorter gap.
+
+An ack of an unidentified node after an exit is judged by its time again, as in 0.3.0. Judging it by the markers alone was rejected: a pooler can hold a statement from before the
+exit, and a withheld reply to the identity query would make an ordinary successor's ack suspect.

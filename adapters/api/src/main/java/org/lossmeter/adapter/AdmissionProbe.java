@@ -14,8 +14,13 @@ public interface AdmissionProbe {
    * The reply to one probe.
    *
    * @param node the node that answered; null if it is the dialed one, or unknown
+   * @param replicaWait whether the node reported a commit that waits for a replica's confirmation
    */
-  record Result(ProbeReply reply, @Nullable String node) {
+  record Result(ProbeReply reply, @Nullable String node, boolean replicaWait) {
+    public Result(ProbeReply reply, @Nullable String node) {
+      this(reply, node, false);
+    }
+
     public Result(ProbeReply reply) {
       this(reply, null);
     }

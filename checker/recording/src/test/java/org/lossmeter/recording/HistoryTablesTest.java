@@ -66,9 +66,10 @@ class HistoryTablesTest {
   @Test
   void storesSamplesOutsideTrialJson() throws IOException {
     LoadSample load = new LoadSample("worker-1", 9, 109, 5, 4, 1, Map.of("a", 3L), false);
-    ProbeSample probe = new ProbeSample("worker-1", "a", 10, 12, ProbeReply.ADMITTED, 1);
+    ProbeSample probe = new ProbeSample("worker-1", "a", 10, 12, ProbeReply.ADMITTED, 1, true);
     RoundSamples samples =
-        new RoundSamples(109, List.of(load, load), List.of(probe), List.of(), Map.of("lag", 5L));
+        new RoundSamples(
+            109, List.of(load, load), List.of(probe), List.of(), Map.of("lag", 5L), 2_000L);
     Observations observed =
         Observations.NONE.withRounds(
             List.of(RoundObservation.NONE, RoundObservation.NONE.withSamples(samples)));

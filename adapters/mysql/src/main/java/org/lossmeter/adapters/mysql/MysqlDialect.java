@@ -24,6 +24,8 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
   /** Raised by {@code read_only}, at the latest before the commit is logged. */
   private static final int ER_DUP_ENTRY = 1062;
 
+  private static final int ER_TOO_BIG_SELECT = 1104;
+
   /** A load session keeps max_join_size, and MariaDB's status tables have no index. */
   static final String BIG_SELECT_PREFIX = "/*M! SET STATEMENT sql_big_selects = 1 FOR */ ";
 
@@ -74,6 +76,19 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
     boolean sequentialReconnect = ConnectionReserve.admitSession(session, table, settings.load());
     LoadSessions.registerSession(session, table);
     return sequentialReconnect;
+  }
+
+  @Override
+  public boolean hasReplicaWait(SqlSession session) throws SQLException {
+    try {
+      return SemiSyncStatus.queryStatus(session).hasWaitingCommit();
+    } catch (SQLException e) {
+      if (e.getErrorCode() != ER_TOO_BIG_SELECT) {
+        throw e;
+      }
+      session.executeStatement("SET SESSION sql_big_selects = 1");
+      return SemiSyncStatus.queryStatus(session).hasWaitingCommit();
+    }
   }
 
   /** Reads the variable first, because setting it may need a privilege. */

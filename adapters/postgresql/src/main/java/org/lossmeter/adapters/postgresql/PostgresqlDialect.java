@@ -59,6 +59,9 @@ final class PostgresqlDialect implements SqlDialect {
         FROM pg_stat_activity WHERE backend_type = 'client backend') AS sessions
       """;
 
+  private static final String REPLICA_WAIT_QUERY =
+      "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = session_user)::text";
+
   /** The part of the reserve that the throttled sessions leave free. */
   private static final int MIN_FREE_CONNECTION_COUNT = 10;
 
@@ -102,6 +105,11 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public boolean isPrimary(SqlSession session) throws SQLException {
     return session.queryText("SHOW transaction_read_only").equals("off");
+  }
+
+  @Override
+  public boolean hasReplicaWait(SqlSession session) throws SQLException {
+    return session.queryText(REPLICA_WAIT_QUERY).equals("true");
   }
 
   @Override

@@ -20,7 +20,8 @@ import org.lossmeter.recording.history.ProbeReply;
 
 /**
  * Sends {@code LPUSHX} on an absent key, which is a write command that stores nothing. The {@code
- * INFO} before it identifies the server, and reveals a {@code FAILOVER} that has paused the writes.
+ * INFO} before it identifies the server, and reveals a {@code FAILOVER} that has paused the writes,
+ * and what the blocked clients wait for.
  */
 public final class RespAdmissionProbe extends DirectHandler implements AdmissionProbe {
   /** No key of the load has this name. */
@@ -39,6 +40,8 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   private @Nullable ChannelFuture connected;
   private String replicationId = "";
   private boolean replicasGood;
+  private boolean clientsBlocked;
+  private boolean fsyncPending;
 
   /**
    * {@code replicaCount} is that of a healthy primary. The other parameters are those of {@link
@@ -82,7 +85,7 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   }
 
   private void sendCommands() {
-    output.writeBytes(Resp.encodeRequest(List.of("INFO", "replication")));
+    output.writeBytes(Resp.encodeRequest(List.of("INFO")));
     output.writeBytes(Resp.encodeRequest(List.of("LPUSHX", dialect.keyPrefix() + ABSENT_KEY, "")));
     sendBuffer(output);
   }
@@ -124,6 +127,10 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
       replicationId = text.substring(text.indexOf(':') + 1);
     } else if (text.matches("min_slaves_good_slaves:[0-9]{1,9}")) {
       replicasGood = Integer.parseInt(text.substring(text.indexOf(':') + 1)) >= replicaCount;
+    } else if (text.matches("(blocked_clients|awaits_replica):[0-9]+")) {
+      clientsBlocked = !text.endsWith(":0");
+    } else if (text.startsWith("aof_pending_bio_fsync:")) {
+      fsyncPending = !text.endsWith(":0");
     } else if (text.startsWith(":")) {
       reportReply(result, ProbeReply.ADMITTED);
     } else if (isRefusal(text)) {
@@ -149,15 +156,18 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   }
 
   private void reportReply(CompletableFuture<Result> pending, ProbeReply reply) {
+    // WAITAOF also blocks a client for the primary's own fsync.
+    boolean replicaWait = clientsBlocked && !fsyncPending;
     if (resolver == null) {
-      pending.complete(new Result(reply));
+      pending.complete(new Result(reply, null, replicaWait));
       return;
     }
     resolver
         .resolveNode(replicationId)
         .whenCompleteAsync(
             (node, failure) ->
-                pending.complete(new Result(failure == null ? reply : ProbeReply.ERROR, node)),
+                pending.complete(
+                    new Result(failure == null ? reply : ProbeReply.ERROR, node, replicaWait)),
             getContext().executor());
   }
 }

@@ -80,8 +80,9 @@ final class SqlAdmissionProbe implements AdmissionProbe {
 
   private CompletableFuture<Result> runProbe() {
     ProbeReply reply;
+    boolean replicaWait = false;
     try {
-      insertNoRow(openConnection());
+      replicaWait = insertNoRow(openConnection());
       reply = ProbeReply.ADMITTED;
     } catch (SQLException e) {
       if (!dialect.isConnectionLimit(e) && hasState(e, DENIAL_STATES)) {
@@ -95,7 +96,7 @@ final class SqlAdmissionProbe implements AdmissionProbe {
     } catch (IOException e) {
       reply = ProbeReply.ERROR;
     }
-    return CompletableFuture.completedFuture(new Result(reply, node));
+    return CompletableFuture.completedFuture(new Result(reply, node, replicaWait));
   }
 
   private Connection openConnection() throws SQLException {
@@ -108,7 +109,8 @@ final class SqlAdmissionProbe implements AdmissionProbe {
     return connection;
   }
 
-  private void insertNoRow(Connection opened) throws SQLException, IOException {
+  /** Returns whether a commit waited for a replica just before. */
+  private boolean insertNoRow(Connection opened) throws SQLException, IOException {
     try (Statement statement = opened.createStatement()) {
       if (pooled || node == null) {
         statement.execute(START);
@@ -116,10 +118,12 @@ final class SqlAdmissionProbe implements AdmissionProbe {
       } else {
         statement.addBatch(START);
       }
+      boolean replicaWait = dialect.hasReplicaWait(new SqlSession(opened));
       // The drivers send a batch in one round trip.
       statement.addBatch(table.formatPrivilegeCheck());
       statement.addBatch(ROLLBACK);
       statement.executeBatch();
+      return replicaWait;
     }
   }
 

@@ -45,6 +45,13 @@ public interface SqlDialect {
   boolean prepareLoadSession(SqlSession session, TrialSettings settings)
       throws SQLException, IOException;
 
+  /**
+   * Returns whether a commit of the load now waits for a replica. It should take one round trip.
+   */
+  default boolean hasReplicaWait(SqlSession session) throws SQLException {
+    return false;
+  }
+
   /** Throws if a load session of the set-up commits less durably than {@code settings} state. */
   default void checkDurability(SqlSession session, TrialSettings settings)
       throws SQLException, PermanentSetupException {}

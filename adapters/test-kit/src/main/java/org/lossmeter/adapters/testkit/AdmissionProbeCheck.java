@@ -35,6 +35,7 @@ public final class AdmissionProbeCheck {
                 return admin.getStatus(NODE_1).received().equals(before);
               });
 
+      assertThat(session.queryReplicaWait()).as("the replica wait of an idle primary").isFalse();
       cluster.killNode(NODE_2);
       cluster.killNode(NODE_3);
       RecordingListener waiting = cluster.sendWrite(NODE_1, "unconfirmed");
@@ -42,6 +43,9 @@ public final class AdmissionProbeCheck {
           .during(Duration.ofMillis(500))
           .atMost(ServerCluster.TIMEOUT)
           .untilAsserted(() -> assertAdmitted(session));
+      await("a reported replica wait")
+          .atMost(ServerCluster.TIMEOUT)
+          .until(session::queryReplicaWait);
       assertThat(waiting.getCalls()).as("the replies to the waiting commit").isEmpty();
 
       cluster.killNode(NODE_1);

@@ -31,9 +31,16 @@ public final class ProbeSession implements AutoCloseable {
   }
 
   public CompletableFuture<ProbeReply> sendProbe() {
-    return CompletableFuture.supplyAsync(probe::sendProbe, loop)
-        .thenCompose(Function.identity())
-        .thenApply(AdmissionProbe.Result::reply);
+    return requestResult().thenApply(AdmissionProbe.Result::reply);
+  }
+
+  /** Sends one probe, and returns whether the node reported a commit that waits for a replica. */
+  public boolean queryReplicaWait() {
+    return requestResult().join().replicaWait();
+  }
+
+  private CompletableFuture<AdmissionProbe.Result> requestResult() {
+    return CompletableFuture.supplyAsync(probe::sendProbe, loop).thenCompose(Function.identity());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lossmeter.recording.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Objects;
  *     arrived
  * @param endMillis when the last reply arrived, or until when the worker waited for it
  * @param outstandingWriteCount the fewest load writes that meanwhile awaited a reply from the node
+ * @param replicaWait whether each reply reported a commit that waits for a replica
  */
 public record ProbeSample(
     String worker,
@@ -17,7 +19,8 @@ public record ProbeSample(
     long sentMillis,
     long endMillis,
     ProbeReply reply,
-    long outstandingWriteCount) {
+    long outstandingWriteCount,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replicaWait) {
   /** A probe without a reply for this long is {@link ProbeReply#SILENT}. */
   public static final long TIMEOUT_MILLIS = 500;
 
@@ -33,6 +36,7 @@ public record ProbeSample(
   /** Returns whether one sample can represent this one and {@code next}, which ends later. */
   public boolean isContinuedBy(ProbeSample next) {
     return reply == next.reply
+        && replicaWait == next.replicaWait
         && (outstandingWriteCount > 0) == (next.outstandingWriteCount > 0)
         && next.sentMillis - endMillis <= MAX_INTERVAL_MILLIS;
   }
@@ -45,7 +49,8 @@ public record ProbeSample(
         sentMillis,
         next.endMillis,
         reply,
-        Math.min(outstandingWriteCount, next.outstandingWriteCount));
+        Math.min(outstandingWriteCount, next.outstandingWriteCount),
+        replicaWait);
   }
 
   public ProbeSample shiftMillis(long offsetMillis) {
@@ -55,6 +60,7 @@ public record ProbeSample(
         sentMillis + offsetMillis,
         endMillis + offsetMillis,
         reply,
-        outstandingWriteCount);
+        outstandingWriteCount,
+        replicaWait);
   }
 }

@@ -42,20 +42,10 @@ final class LoadTimeline {
         samples.loadSamples(), sample -> sample.acknowledgedByNode().containsKey(node));
   }
 
-  /**
-   * Returns when the writes of {@code worker} reached {@code node}: it acknowledged them, refused a
-   * probe, or admitted one within {@code waitTimes} while they awaited its reply.
-   */
-  RangeSet findArrivalTimes(String worker, String node, RangeSet waitTimes) {
+  /** Returns when {@code node} acknowledged writes of {@code worker}, or refused its probes. */
+  RangeSet findReplyTimes(String worker, String node) {
     return selectLoad(listSamples(worker), sample -> sample.acknowledgedByNode().containsKey(node))
-        .union(findProbeTimes(worker, node, probe -> probe.reply() == ProbeReply.REFUSED))
-        .union(
-            findProbeTimes(
-                    worker,
-                    node,
-                    probe ->
-                        probe.reply() == ProbeReply.ADMITTED && probe.outstandingWriteCount() > 0)
-                .intersect(waitTimes));
+        .union(findProbeTimes(worker, node, probe -> probe.reply() == ProbeReply.REFUSED));
   }
 
   /** Returns when {@code worker} ran, and had no write to send. */

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import static org.lossmeter.rules.trial.CommitWaits.RECOVERY_MILLIS;
 import static org.lossmeter.rules.trial.Intervals.createInterval;
 import static org.lossmeter.rules.trial.Intervals.unite;
 
@@ -26,8 +27,6 @@ import org.lossmeter.recording.observation.StepObservation;
 
 /** When the load reached one primary during a round, and when it could not. Immutable. */
 final class PrimaryLoad {
-  /** How long clients may need to reconnect after an obstacle has ended. */
-  private static final long RECOVERY_MILLIS = 1_500;
 
   /** A node's last reply precedes the start of its outage by up to this time. */
   private static final long POLL_MILLIS = 200;
@@ -45,8 +44,10 @@ final class PrimaryLoad {
   private final List<StepObservation> injections;
   private final long endMillis;
 
-  /** When the replication or a step gave its commits a reason to wait. */
-  private final RangeSet waitTimes;
+  /** When a step delayed its disk or its clients. */
+  private final RangeSet delayTimes;
+
+  private final CommitWaits waits;
 
   /** When lossmeter's own steps kept each worker from it. */
   private final Map<String, RangeSet> blockedByWorker;
@@ -58,9 +59,9 @@ final class PrimaryLoad {
     injections = round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
     endMillis = round.getEndMillis();
     acks = round.timeline().findAckTimes(getNode());
-    waitTimes = findWaitTimes();
-    arrivals =
-        uniteWorkers(worker -> round.timeline().findArrivalTimes(worker, getNode(), waitTimes));
+    delayTimes = findDelayTimes();
+    waits = new CommitWaits(round, getNode(), delayTimes);
+    arrivals = uniteWorkers(waits::findArrivalTimes);
     blockedByWorker =
         round.listWorkers().stream()
             .collect(
@@ -69,20 +70,16 @@ final class PrimaryLoad {
                     worker -> unite(injections.stream().map(step -> findBlock(step, worker)))));
   }
 
-  /** If an async primary's commits wait for any other reason, its replicas catch up meanwhile. */
-  private RangeSet findWaitTimes() {
-    return round.synchronous()
-        ? createInterval(0, endMillis)
-        : unite(
-            injections.stream()
-                .filter(step -> !step.properties().external())
-                .filter(
-                    step ->
-                        access.affectsAnyWorker(step)
-                            ? getHoldMillis(step) > 0
-                            : step.targets().contains(getNode())
-                                && !step.properties().affectsLinks())
-                .map(this::findEffectTimes));
+  private RangeSet findDelayTimes() {
+    return unite(
+        injections.stream()
+            .filter(step -> !step.properties().external())
+            .filter(
+                step ->
+                    access.affectsAnyWorker(step)
+                        ? getHoldMillis(step) > 0
+                        : step.targets().contains(getNode()) && !step.properties().affectsLinks())
+            .map(this::findEffectTimes));
   }
 
   String getNode() {
@@ -113,7 +110,7 @@ final class PrimaryLoad {
         Stream.of(
             createInterval(0, endMillis).subtract(demand),
             createInterval(findRoleEndMillis(), endMillis),
-            uniteWorkers(this::findReconnectTimes),
+            uniteWorkers(waits::findReconnectTimes),
             findFencingDuringDiskStep(),
             findHookOutages(),
             findHookReports(),
@@ -184,23 +181,6 @@ final class PrimaryLoad {
             .min()
             .orElse(endMillis);
     return findEffectTimes(step).intersect(createInterval(electionMillis, endMillis));
-  }
-
-  /**
-   * Commits that wait together also time out together. Their clients then reconnect with nothing
-   * outstanding, which is part of the workload for as long as the primary admits probes.
-   */
-  private RangeSet findReconnectTimes(String worker) {
-    RangeSet admitted = findProbeTimes(worker, probe -> probe.reply() == ProbeReply.ADMITTED);
-    return unite(
-            findProbeTimes(
-                    worker,
-                    probe ->
-                        probe.reply() == ProbeReply.ADMITTED && probe.outstandingWriteCount() > 0)
-                .intersect(waitTimes)
-                .streamRanges()
-                .map(wait -> createInterval(wait.last(), wait.last() + RECOVERY_MILLIS)))
-        .intersect(admitted);
   }
 
   /** After a hook on the primary, the controller's loss of contact is that hook's effect. */
@@ -283,13 +263,16 @@ final class PrimaryLoad {
    * any of their writes are stuck on the way to the primary.
    */
   private RangeSet findSuccessorLoad() {
-    List<String> successors = streamSuccessors().map(RoleObservation::node).distinct().toList();
+    List<CommitWaits> successors =
+        streamSuccessors()
+            .map(RoleObservation::node)
+            .distinct()
+            .map(node -> new CommitWaits(round, node, delayTimes))
+            .toList();
     RangeSet moved =
         uniteUnblocked(
             worker ->
-                unite(
-                    successors.stream()
-                        .map(node -> round.timeline().findArrivalTimes(worker, node, waitTimes))));
+                unite(successors.stream().map(successor -> successor.findArrivalTimes(worker))));
     RangeSet stuck =
         uniteUnblocked(
             worker ->
@@ -303,6 +286,7 @@ final class PrimaryLoad {
   private boolean mayStopServer(StepObservation step) {
     return step.mayCauseElection()
         && (!round.builtinManager()
+            || step.properties().external()
             || (step.targets().contains(getNode()) && !step.properties().affectsLinks()));
   }
 

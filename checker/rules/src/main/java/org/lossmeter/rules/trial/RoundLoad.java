@@ -1,10 +1,8 @@
 package org.lossmeter.rules.trial;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
@@ -13,9 +11,7 @@ import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.RoundSamples;
-import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.recording.observation.StepObservation;
 
 /**
@@ -25,7 +21,6 @@ import org.lossmeter.recording.observation.StepObservation;
  *     built-in manager detected a failure
  * @param routed whether the load passes a router or {@code database.endpoint}
  * @param builtinManager whether the failover tool is lossmeter's own, which stops no server
- * @param synchronous whether the commits of some node may wait for a replica
  */
 public record RoundLoad(
     TrialFacts facts,
@@ -33,22 +28,16 @@ public record RoundLoad(
     LoadTimeline timeline,
     List<Event> reports,
     boolean routed,
-    boolean builtinManager,
-    boolean synchronous) {
+    boolean builtinManager) {
   /** An agent's clock is aligned with the controller's to within a round trip. */
   private static final long CLOCK_TOLERANCE_MILLIS = 100;
 
   /** Selects the reports of hooks and of the built-in manager from a trial's {@code events}. */
   public static Timeline<Event> indexReports(List<Event> events) {
-    ToLongFunction<Event> toMillis = event -> event.readNumber(Event.MILLIS, 0);
-    Timeline<Event> reports = new Timeline<>(toMillis);
-    events.stream()
-        .filter(
-            event ->
-                List.of(HookReport.EVENT_KIND, EventKinds.FAILURE_DETECTED).contains(event.kind()))
-        .sorted(Comparator.comparingLong(toMillis))
-        .forEach(reports::add);
-    return reports;
+    return EventIndex.indexEvents(
+        events,
+        event ->
+            List.of(HookReport.EVENT_KIND, EventKinds.FAILURE_DETECTED).contains(event.kind()));
   }
 
   public static RoundLoad of(
@@ -61,19 +50,7 @@ public record RoundLoad(
         reports.listBetween(startMillis - CLOCK_TOLERANCE_MILLIS, observed.samples().endMillis()),
         trial.settings().at("/database").hasNonNull("endpoint")
             || !facts.topology().listProcesses(ProcessKind.ROUTER).isEmpty(),
-        trial.settings().at("/failover/manager").asText("builtin").equals("builtin"),
-        mayCommitsWait(trial));
-  }
-
-  /** Where the nodes' settings differ, one of them may be synchronous in an async trial. */
-  private static boolean mayCommitsWait(TrialRecord trial) {
-    return !trial.settings().at("/replication/mode").asText().equals("async")
-        || trial.settings().at("/load/wait_for_fsync").asBoolean()
-        || Objects.requireNonNullElse(trial.observations(), Observations.NONE).servers().stream()
-                .map(ServerObservation::listSettingsBeforeFault)
-                .distinct()
-                .count()
-            > 1;
+        trial.settings().at("/failover/manager").asText("builtin").equals("builtin"));
   }
 
   StepObservation getFirstInjection() {

@@ -69,6 +69,9 @@ public final class Rounds {
   final List<Event> agentPauses;
   final Timeline<Event> loadReports;
 
+  /** The events in which the acks of an unidentified node started or stopped. */
+  final Timeline<Event> unknownAckEvents;
+
   final RoundOrigins origins;
 
   private final List<IdentitySet> roundEnds = new ArrayList<>();
@@ -84,6 +87,7 @@ public final class Rounds {
     observations = TrailingRound.appendRound(recorded, history);
     markers = recording.indexMarkers();
     loadReports = RoundLoad.indexReports(recording.events());
+    unknownAckEvents = UnobservedPrimaries.indexUnknownAckEvents(recording.events());
     agentPauses =
         recording.events().stream()
             .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))

@@ -2,8 +2,12 @@ package org.lossmeter.rules.trial;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.Timeline;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
@@ -23,6 +27,20 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
    * @param certain whether one primary acknowledged all of them
    */
   record Candidate(ReasonDetail deficiency, String node, IdentitySet writes, boolean certain) {}
+
+  /**
+   * No supervisor restarts a server this fast, and the replies of the dead one may take as long.
+   */
+  private static final long MIN_RESTART_MILLIS = 250;
+
+  static Timeline<Event> indexUnknownAckEvents(List<Event> events) {
+    return EventIndex.indexEvents(
+        events,
+        event ->
+            event.node().equals(Outcomes.UNKNOWN_NODE)
+                && List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)
+                    .contains(event.kind()));
+  }
 
   List<Candidate> listCandidates() {
     PrimaryTimeline timeline = acks.timeline;
@@ -152,10 +170,33 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
             .isEmpty();
   }
 
-  /** Returns whether {@code node} missed polls, and no step of the round ended its process. */
+  /**
+   * Returns whether {@code node} missed polls while it may have run. After an exit, that needs an
+   * ack which no observed primary explains.
+   */
   private boolean mayHaveRunUnobserved(String node) {
+    List<StepObservation> exits = streamSteps().filter(step -> isExit(step, node)).toList();
     return getHistory().wasUnreachable(node, round.findStartMillis(), getEndMillis())
-        && streamSteps().noneMatch(step -> isExit(step, node));
+        && (exits.isEmpty() || exits.stream().anyMatch(this::mayHaveAckWithoutPrimary));
+  }
+
+  /** Without the workers' events, an unidentified node's acks may have come at any time. */
+  private boolean mayHaveAckWithoutPrimary(StepObservation exit) {
+    List<Event> events =
+        round.rounds().unknownAckEvents.listBetween(round.findStartMillis(), getEndMillis());
+    long restartMillis =
+        Objects.requireNonNullElse(exit.endMillis(), exit.startMillis()) + MIN_RESTART_MILLIS;
+    return events.isEmpty()
+        || events.stream()
+            .map(EventIndex::readMillis)
+            .filter(millis -> millis > restartMillis)
+            .anyMatch(
+                millis ->
+                    getHistory().listPrimaries(millis).stream()
+                        .allMatch(
+                            primary ->
+                                primary.millis() <= exit.startMillis()
+                                    && isExit(exit, primary.node())));
   }
 
   /** Returns whether no controller observed the roles for long enough to miss a whole primary. */

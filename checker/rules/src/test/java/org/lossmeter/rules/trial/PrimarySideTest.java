@@ -97,7 +97,8 @@ class PrimarySideTest {
         List.of(
             new LoadSample("worker-1", 0, 20_000, writeCount, writeCount, 0, Map.of(), false),
             new LoadSample("worker-2", 0, 20_000, 2_000, 2_000, 2_000, Map.of(), true));
-    RoundLoad round = createLoad(new RoundSamples(20_000, load, List.of(), List.of(), Map.of()));
+    RoundLoad round =
+        createLoad(new RoundSamples(20_000, load, List.of(), List.of(), Map.of(), null));
 
     assertThat(new OfferRule(round).wereRepliesStalled(SPLIT)).isEqualTo(stalled);
   }
@@ -121,7 +122,6 @@ class PrimarySideTest {
         new LoadTimeline(built),
         List.of(),
         /* routed= */ false,
-        /* builtinManager= */ true,
-        /* synchronous= */ true);
+        /* builtinManager= */ true);
   }
 }

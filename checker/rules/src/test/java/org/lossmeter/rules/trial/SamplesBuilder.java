@@ -58,7 +58,7 @@ public final class SamplesBuilder {
   /** Adds probes from worker-1 to database-1. */
   SamplesBuilder addProbes(long startMillis, long endMillis, ProbeReply reply, long writeCount) {
     probes.add(
-        new ProbeSample("worker-1", "database-1", startMillis, endMillis, reply, writeCount));
+        new ProbeSample("worker-1", "database-1", startMillis, endMillis, reply, writeCount, true));
     return this;
   }
 
@@ -80,7 +80,7 @@ public final class SamplesBuilder {
                         load.add(createSample(worker, millis, states.higherKey(millis), state));
                       }
                     }));
-    return new RoundSamples(END_MILLIS, load, probes, statusGaps, Map.of());
+    return new RoundSamples(END_MILLIS, load, probes, statusGaps, Map.of(), null);
   }
 
   private NavigableMap<Long, State> getStates(String worker) {

@@ -7,12 +7,12 @@ import static org.lossmeter.recording.Outcomes.UNKNOWN_NODE;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -56,6 +56,7 @@ class UnknownNodeTest {
       builder.addStep("restart", "database-1", 3_200);
     }
     addUnknownAck();
+    addUnknownAckEvents(4_500);
 
     assertThat(builder.reconcile().reasons().contains(Reason.UNREAD_PRIMARY)).isEqualTo(unread);
     assertThat(builder.reconcile().verdict())
@@ -63,20 +64,22 @@ class UnknownNodeTest {
   }
 
   /** No observed primary exists at 3,400 ms, so a supervisor may have restarted database-1. */
-  @Test
-  void ackAfterAnExitNeedsAnObservedPrimary() {
+  @ParameterizedTest
+  @CsvSource({"3050, ZERO_LOSS", "3400, INCONCLUSIVE", "4500, ZERO_LOSS", ", INCONCLUSIVE"})
+  void ackAfterAnExitNeedsAnObservedPrimary(@Nullable Long ackMillis, Verdict expected) {
     injectFaultAndSilenceFirstNode();
     addUnknownAck();
-    for (String kind : List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)) {
-      builder.events.add(new Event("worker-1", kind, UNKNOWN_NODE, Map.of()).withMillis(3_400));
+    if (ackMillis != null) {
+      addUnknownAckEvents(ackMillis);
     }
 
-    Verdict verdict = builder.reconcile().verdict();
+    assertThat(builder.reconcile().verdict()).isEqualTo(expected);
+  }
 
-    KnownIssue.expectFailure(
-        "unknown-ack-after-exit",
-        "but was: ZERO_LOSS",
-        () -> assertThat(verdict).isEqualTo(Verdict.INCONCLUSIVE));
+  private void addUnknownAckEvents(long millis) {
+    for (String kind : List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)) {
+      builder.events.add(new Event("worker-1", kind, UNKNOWN_NODE, Map.of()).withMillis(millis));
+    }
   }
 
   private void injectFaultAndSilenceFirstNode() {

@@ -6,16 +6,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.action.LinkActions;
 import org.lossmeter.settings.action.ProcessActions;
 
-/** Computes {@link RoundSamples#holdMillisByStep} from the steps' parameters. */
+/** Computes for how long the steps and the clients' settings let a request wait. */
 public record PlannedHolds(TrialSettings settings) {
   /** The most bytes of earlier writes that a connection sends before it awaits a reply. */
   private static final long MAX_PIPELINED_BYTES = 64 << 10;
@@ -27,6 +29,15 @@ public record PlannedHolds(TrialSettings settings) {
           .ifPresent(millis -> holdMillisByStep.merge(step.name(), millis, Math::max));
     }
     return holdMillisByStep;
+  }
+
+  /** Returns {@link RoundSamples#cancelMillis}. */
+  @Nullable Long findCancelMillis() {
+    LoadSettings load = settings.load();
+    return load.onTimeout() != TimeoutAction.CLOSE
+            && settings.database().resolveType().mayAcknowledgeCancelledCommit()
+        ? load.timeout().toMillis()
+        : null;
   }
 
   private Optional<Long> findHoldMillis(FaultStep step) {

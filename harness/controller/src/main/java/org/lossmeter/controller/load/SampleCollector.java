@@ -158,6 +158,11 @@ public final class SampleCollector {
     load.removeIf(sample -> sample.endMillis() < startMillis);
     probes.removeIf(sample -> sample.endMillis() < startMillis);
     return new RoundSamples(
-        endMillis, load, probes, List.copyOf(statusGaps.values()), holdMillisByStep);
+        endMillis,
+        load,
+        probes,
+        List.copyOf(statusGaps.values()),
+        holdMillisByStep,
+        new PlannedHolds(context.plan().settings()).findCancelMillis());
   }
 }

@@ -128,7 +128,7 @@ final class AdmissionProber {
       return;
     }
     target.probed = true;
-    addSample(target.node, request.sentMillis(), ProbeReply.SILENT);
+    addSilence(target, request);
     if (nowMillis - request.sentMillis() > loadTimeoutMillis
         && target.connections.openedCount() > request.openedCount()) {
       target.closeProbe();
@@ -164,10 +164,10 @@ final class AdmissionProber {
     long nowMillis = clockMillis.getAsLong();
     boolean late = nowMillis - request.sentMillis() > ProbeSample.TIMEOUT_MILLIS;
     if (late) {
-      addSample(target.node, request.sentMillis(), ProbeReply.SILENT);
+      addSilence(target, request);
     }
     String node = Objects.requireNonNullElse(result.node(), target.node);
-    addSample(node, late ? nowMillis : request.sentMillis(), result.reply());
+    addSample(node, late ? nowMillis : request.sentMillis(), result);
     target.probed = true;
     target.request = null;
     if (result.reply() != ProbeReply.ADMITTED || !node.equals(target.node)) {
@@ -175,15 +175,20 @@ final class AdmissionProber {
     }
   }
 
-  private void addSample(String node, long sentMillis, ProbeReply reply) {
+  private void addSilence(Target target, Request request) {
+    addSample(target.node, request.sentMillis(), new AdmissionProbe.Result(ProbeReply.SILENT));
+  }
+
+  private void addSample(String node, long sentMillis, AdmissionProbe.Result result) {
     ProbeSample sample =
         new ProbeSample(
             worker,
             node,
             sentMillis,
             clockMillis.getAsLong(),
-            reply,
-            state.countOutstandingWrites(node));
+            result.reply(),
+            state.countOutstandingWrites(node),
+            result.replicaWait());
     List<ProbeSample> samples = samplesByNode.computeIfAbsent(node, unused -> new ArrayList<>());
     int lastIndex = samples.size() - 1;
     if (lastIndex >= 0 && samples.get(lastIndex).isContinuedBy(sample)) {

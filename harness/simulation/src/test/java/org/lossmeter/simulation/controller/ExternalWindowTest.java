@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.Event;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.recording.observation.StepObservation;
@@ -140,10 +139,8 @@ class ExternalWindowTest {
 
   @Test
   void commitThatWaitsForStoppedReplicasShowsLoadUntilThePrimaryDies() {
-    boolean idle = isIdleBeforeEarlyExit("external, hook: kill", 20_000, ProbeReply.ADMITTED);
-
-    KnownIssue.expectFailure(
-        "early-exit-counts-as-idle", "to be false but was true", () -> assertThat(idle).isFalse());
+    assertThat(isIdleBeforeEarlyExit("external, hook: kill", 20_000, ProbeReply.ADMITTED))
+        .isFalse();
   }
 
   private static boolean isIdleBeforeEarlyExit(
@@ -211,10 +208,7 @@ class ExternalWindowTest {
   @ParameterizedTest
   @CsvSource({"seed=1", "load.on_timeout=cancel"})
   void waitBeyondTheClientsTimeoutShowsNoLoadIfTheyCancel(String override) {
-    boolean idle = isIdleAfterALongWait("postgresql", override, ProbeReply.ADMITTED);
-
-    KnownIssue.expectFailure(
-        "lost-cancel-counts-as-load", "to be true but was false", () -> assertThat(idle).isTrue());
+    assertThat(isIdleAfterALongWait("postgresql", override, ProbeReply.ADMITTED)).isTrue();
   }
 
   private static boolean isIdleAfterALongWait(String type, String override, ProbeReply reply) {

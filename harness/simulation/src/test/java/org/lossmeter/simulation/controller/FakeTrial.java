@@ -134,7 +134,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
                                     unusedAddress)))
             .toList();
     plan = new AttemptPlan("attempt", "token", labels, settings, processes, List.of(), 0);
-    worker = new FakeWorker(simulator, cluster, settings.load());
+    worker = new FakeWorker(simulator, cluster, settings);
     rows = new FakeRows(settings.load().clients());
     agent = new FakeAgent(plan, simulator, cluster);
     formerAgent = new FakeAgent(plan, simulator, cluster);

@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.controller;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import org.lossmeter.load.sample.LoadSampler;
 import org.lossmeter.load.sample.LoadState;
 import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /** A worker whose counters follow its schedule and the cluster's current primary. */
@@ -54,6 +58,9 @@ final class FakeWorker implements WorkerApi {
   /** Whether no write is outstanding although {@link #capacity} is 0. */
   boolean reconnecting;
 
+  /** Whether the commits wait for something other than a replica. */
+  boolean commitsHang;
+
   boolean repliesStalled;
   long limitRefusalCount;
   long lastStartMillis;
@@ -66,6 +73,7 @@ final class FakeWorker implements WorkerApi {
   private final Simulator simulator;
   private final FakeCluster cluster;
   private final LoadSettings load;
+  private final ReplicationSettings replication;
   private final Map<String, Long> acknowledgedByNode = new TreeMap<>();
   private final Map<String, CompletableFuture<Void>> nextAckByNode = new TreeMap<>();
   private final List<PendingProbe> pendingProbes = new ArrayList<>();
@@ -74,13 +82,15 @@ final class FakeWorker implements WorkerApi {
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private SlotCounters slots = SlotCounters.ZERO;
   private long elapsedMillis;
+  private long lastAckMillis;
 
   private record PendingProbe(String node, CompletableFuture<AdmissionProbe.Result> result) {}
 
-  FakeWorker(Simulator simulator, FakeCluster cluster, LoadSettings load) {
+  FakeWorker(Simulator simulator, FakeCluster cluster, TrialSettings settings) {
     this.simulator = simulator;
     this.cluster = cluster;
-    this.load = load;
+    this.load = settings.load();
+    this.replication = settings.replication();
     this.sampler =
         new LoadSampler(
             "worker-1",
@@ -231,9 +241,21 @@ final class FakeWorker implements WorkerApi {
               .orElse(capacity > 0 ? ProbeReply.ADMITTED : probeReply);
       if (reply != ProbeReply.SILENT) {
         pendingProbes.remove(probe);
-        probe.result().complete(new AdmissionProbe.Result(reply));
+        probe
+            .result()
+            .complete(
+                new AdmissionProbe.Result(
+                    reply, null, reply == ProbeReply.ADMITTED && isAwaitingReplica()));
       }
     }
+  }
+
+  private boolean isAwaitingReplica() {
+    Duration fallbackTimeout = replication.fallbackTimeout();
+    return capacity == 0
+        && !commitsHang
+        && (replication.mode() != ReplicationMode.ASYNC || cluster.primarySynchronous)
+        && (fallbackTimeout == null || elapsedMillis - lastAckMillis < fallbackTimeout.toMillis());
   }
 
   @Override
@@ -252,6 +274,7 @@ final class FakeWorker implements WorkerApi {
     long offeredCount = stopped ? 0 : dueCount;
     long sentCount =
         cluster.findPrimary().isEmpty() ? 0 : Math.min(offeredCount, capacity * TICK_MILLIS / 1000);
+    lastAckMillis = sentCount > 0 ? elapsedMillis : lastAckMillis;
     Optional.ofNullable(destination)
         .or(cluster::findPrimary)
         .ifPresent(node -> acknowledgedByNode.merge(node, sentCount, Long::sum));

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.history.ProbeReply;
 
 /** Replication stalls at 10 s, and database-2 is promoted at 18 s. */
@@ -75,10 +74,22 @@ class IdlePrimaryTest {
     trial.worker.probeReply = ADMITTED;
     trial.runAt(10_000, () -> trial.worker.capacity = 0);
 
-    boolean idle = isIdleAtFault(trial);
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
 
-    KnownIssue.expectFailure(
-        "commit-hang-counts-as-load", "to be true but was false", () -> assertThat(idle).isTrue());
+  /** The replicas catch up during the hang, so even a lagging one would lose nothing. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void semiSyncCommitsShowLoadOnlyIfTheyWaitForAReplica(boolean hang) {
+    FakeTrial trial =
+        new FakeTrial(
+            "fault.steps=[{action: apply-stall, target: replicas}, {action: wait, duration: 5s}, %s]"
+                .formatted(FakeTrial.KILL));
+    trial.worker.probeReply = ADMITTED;
+    trial.runAt(12_000, () -> trial.worker.capacity = 0);
+    trial.runAt(14_000, () -> trial.worker.commitsHang = hang);
+
+    assertThat(isIdleAtFault(trial)).isEqualTo(hang);
   }
 
   @ParameterizedTest
@@ -210,21 +221,23 @@ class IdlePrimaryTest {
   })
   void toolsElectionExcusesMissingAcksOnlyBehindARouter(
       String database, String manager, String mode, ProbeReply reply, boolean expected) {
-    assertThat(isIdleDuringElection(database, manager, mode, reply)).isEqualTo(expected);
+    assertThat(isIdleDuringElection(database, manager, mode, reply, 9_900)).isEqualTo(expected);
   }
 
-  @Test
-  void toolsElectionExcusesMissingAcksOfAnAsyncPrimaryBehindARouter() {
-    boolean idle = isIdleDuringElection("postgresql", "patroni", "async", DISCONNECTED);
-
-    KnownIssue.expectFailure(
-        "async-election-counts-as-idle",
-        "to be false but was true",
-        () -> assertThat(idle).isFalse());
+  /**
+   * The router disconnects at 10.5 s. An async primary loses each write that it acknowledges after
+   * the partition at 10 s, so 600 ms without an ack hide a loss.
+   */
+  @ParameterizedTest
+  @CsvSource({"10200, false", "9900, true"})
+  void toolsElectionExcusesOnlyTheLaterMissingAcksOfAnAsyncPrimary(
+      long lastAckMillis, boolean expected) {
+    assertThat(isIdleDuringElection("postgresql", "patroni", "async", DISCONNECTED, lastAckMillis))
+        .isEqualTo(expected);
   }
 
   private static boolean isIdleDuringElection(
-      String database, String manager, String mode, ProbeReply reply) {
+      String database, String manager, String mode, ProbeReply reply, long lastAckMillis) {
     FakeTrial trial =
         createToolTrial(
             database,
@@ -233,7 +246,7 @@ class IdlePrimaryTest {
             "{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}");
     scheduleToolElection(trial, false);
     trial.worker.probeReply = ADMITTED;
-    trial.runAt(9_900, () -> trial.worker.capacity = 0);
+    trial.runAt(lastAckMillis, () -> trial.worker.capacity = 0);
     trial.runAt(10_500, () -> trial.worker.probeReply = reply);
     return isIdleAtFault(trial);
   }

@@ -126,6 +126,11 @@ public final class GtidServer extends SimulatedServer {
   }
 
   @Override
+  public boolean isAwaitingReplica() {
+    return !pendingCommits.isEmpty() && pendingCommits.element().holders().contains(getName());
+  }
+
+  @Override
   public boolean isLogApplied() {
     return relayLog.isEmpty() && pendingCommits.isEmpty();
   }

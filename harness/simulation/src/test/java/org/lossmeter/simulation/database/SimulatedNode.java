@@ -84,6 +84,11 @@ public final class SimulatedNode extends SimulatedServer {
   }
 
   @Override
+  public boolean isAwaitingReplica() {
+    return isPrimary() && database.getPrimaryRole().isAwaitingReplica();
+  }
+
+  @Override
   public boolean isLogApplied() {
     return database.createReport().logApplied();
   }

@@ -99,6 +99,9 @@ public abstract class SimulatedServer {
 
   public abstract boolean isLogApplied();
 
+  /** Returns whether a commit lacks only a replica's confirmation. */
+  public abstract boolean isAwaitingReplica();
+
   /** Returns whether what the server received as a replica is in its state. */
   public abstract boolean isBacklogApplied();
 

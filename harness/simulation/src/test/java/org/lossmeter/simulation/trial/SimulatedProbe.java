@@ -50,7 +50,9 @@ final class SimulatedProbe implements AdmissionProbe {
   }
 
   private void sendReply(CompletableFuture<Result> result, ProbeReply reply) {
-    replies.execute(() -> process.runTask(() -> result.complete(new Result(reply))));
+    boolean replicaWait = reply == ProbeReply.ADMITTED && node.isAwaitingReplica();
+    replies.execute(
+        () -> process.runTask(() -> result.complete(new Result(reply, null, replicaWait))));
   }
 
   @Override

@@ -99,6 +99,12 @@ final class CommitTracker {
     }
   }
 
+  /** Returns whether a commit up to {@code localOffset} lacks only a replica's confirmation. */
+  boolean isAwaitingReplica(long localOffset) {
+    return effectiveMode != ReplicationMode.ASYNC
+        && Math.max(commitOffset, computeReplicatedOffset()) < localOffset;
+  }
+
   private long computeReplicatedOffset() {
     long result = replicaOffsets[0];
     for (long offset : replicaOffsets) {

@@ -98,6 +98,10 @@ public final class PrimaryRole {
     return session;
   }
 
+  public boolean isAwaitingReplica() {
+    return commitTracker.isAwaitingReplica(store.getConfirmedOffset());
+  }
+
   ReplicationMode getEffectiveMode() {
     return commitTracker.getEffectiveMode();
   }

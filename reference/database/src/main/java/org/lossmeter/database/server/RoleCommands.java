@@ -10,6 +10,7 @@ import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeReport;
+import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.network.Resp;
 import org.lossmeter.network.SendBuffer;
 import org.lossmeter.settings.AttemptPlan;
@@ -73,6 +74,7 @@ final class RoleCommands {
   }
 
   void writeInfo(SendBuffer output) {
+    PrimaryRole primary = node.getPrimaryRole();
     NodeReport report = node.createReport();
     Resp.writeBulk(
         output,
@@ -87,6 +89,7 @@ final class RoleCommands {
             "replica_set:" + String.join(",", report.replicaSet()),
             "connected_peers:" + String.join(",", report.connectedPeers()),
             "effective_mode:" + Json.getMapper().convertValue(report.effectiveMode(), String.class),
+            "awaits_replica:" + (primary != null && primary.isAwaitingReplica() ? 1 : 0),
             "received_records:" + report.received().recordCount(),
             "synced_records:" + report.synced().recordCount(),
             "applied_records:" + report.applied().recordCount(),
