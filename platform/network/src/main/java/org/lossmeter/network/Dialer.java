@@ -1,5 +1,6 @@
 package org.lossmeter.network;
 
+import org.lossmeter.settings.Sites;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -42,6 +43,7 @@ public final class Dialer implements AutoCloseable {
   private final String selfName;
   private final LinkTable links;
   private final boolean worker;
+  private final Sites sites;
   private final @Nullable ReplyStalls replyStalls;
   private final Map<String, Endpoint> forwarders = new ConcurrentHashMap<>();
   private final Map<String, Endpoint> tapForwarders = new ConcurrentHashMap<>();
@@ -56,6 +58,7 @@ public final class Dialer implements AutoCloseable {
         plan.getProcesses(Role.WORKER).stream()
             .anyMatch(process -> process.name().equals(selfName));
     TrialSettings settings = plan.settings();
+    sites = new Sites(settings);
     double timeoutShare = settings.conditions().timeoutShare();
     replyStalls =
         timeoutShare > 0
@@ -173,7 +176,8 @@ public final class Dialer implements AutoCloseable {
         loop,
         channel -> {
           if (direct) {
-            links.attachChannel(channel, selfName, peer, Duration.ZERO);
+            // A proxy or the namespaces' relay adds the latency of every other process.
+            links.attachChannel(channel, selfName, peer, worker ? sites.getLatency(selfName, peer) : Duration.ZERO);
           }
           if (replyStalls != null && isClientLink(peer)) {
             replyStalls.scheduleStall(channel, delivery);

@@ -17,7 +17,11 @@ public final class TargetBinding {
   /** Followed by the name of an earlier step, this selects that step's targets. */
   public static final String STEP_PREFIX = "targets-of:";
 
+  private static final String SITE_PREFIX = "site:";
+  private static final String PRIMARY_SITE = "primary-site";
+
   private final List<FaultStep> possibleSteps;
+  private final List<String> clients;
 
   /** The replicas by their number, then the primary. */
   private final List<String> nodeOrder = new ArrayList<>();
@@ -65,11 +69,20 @@ public final class TargetBinding {
     if (!managers.isEmpty()) {
       namesBySelector.put(Role.FAILOVER_MANAGER.getLabel(), managers);
     }
-    namesBySelector.put("clients", Stream.concat(workers.stream(), routers.stream()).toList());
+    clients = Stream.concat(workers.stream(), routers.stream()).toList();
+    namesBySelector.put("clients", clients);
     namesBySelector.put("odd-workers", selectWorkers(workers, 0, topology));
     namesBySelector.put("even-workers", selectWorkers(workers, 1, topology));
     namesBySelector.put("ledgers", listNames(Role.LEDGER));
     namesBySelector.put("all", List.copyOf(roles.keySet()));
+    Sites sites = new Sites(settings);
+    for (String site : sites.listNames()) {
+      List<String> members = sites.selectProcesses(site, List.copyOf(roles.keySet()));
+      namesBySelector.put(SITE_PREFIX + site, members);
+      if (members.contains(primary)) {
+        namesBySelector.put(PRIMARY_SITE, members);
+      }
+    }
   }
 
   /** Returns every second worker from {@code firstIndex}, each with its own router, if any. */
@@ -98,13 +111,13 @@ public final class TargetBinding {
   }
 
   public List<String> resolveTargets(FaultStep step) {
-    return resolveSelectors(step.targets()).toList();
+    return resolveSelectors(step, step.targets()).toList();
   }
 
   /** Returns the other ends of a link fault: by default every process that is not a target. */
   public List<String> resolvePeers(FaultStep step) {
     List<String> targets = resolveTargets(step);
-    return resolveSelectors(
+    return resolveSelectors(step,
             step.peers().isEmpty() && step.affectsLinks() ? List.of("all") : step.peers())
         .filter(peer -> !targets.contains(peer))
         .toList();
@@ -114,7 +127,7 @@ public final class TargetBinding {
     return Objects.requireNonNull(roles.get(process), process);
   }
 
-  private Stream<String> resolveSelectors(List<String> selectors) {
+  private Stream<String> resolveSelectors(FaultStep step, List<String> selectors) {
     return selectors.stream()
         .flatMap(
             selector -> {
@@ -127,7 +140,11 @@ public final class TargetBinding {
                         + String.join(", ", namesBySelector.keySet())
                         + ".");
               }
-              return names.stream();
+              // The clients record the loss, so they share only their site's link faults.
+              boolean sparesClients =
+                  !step.affectsLinks()
+                      && (selector.startsWith(SITE_PREFIX) || selector.equals(PRIMARY_SITE));
+              return names.stream().filter(name -> !(sparesClients && clients.contains(name)));
             })
         .distinct();
   }

@@ -64,7 +64,7 @@ final class Interception {
 
   /** The kernel applies every other link fault, without the relay's CPU time. */
   static boolean isNeeded(TrialSettings settings) {
-    return !settings.conditions().linkLatency().isZero()
+    return !settings.conditions().computeMaxLatency().isZero()
         || Stream.concat(
                 settings.fault().steps().stream(),
                 settings.harnessFaults().stream().flatMap(fault -> fault.steps().stream()))

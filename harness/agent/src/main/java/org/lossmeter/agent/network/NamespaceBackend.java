@@ -1,5 +1,6 @@
 package org.lossmeter.agent.network;
 
+import org.lossmeter.settings.Sites;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -154,13 +155,14 @@ public final class NamespaceBackend implements NetworkBackend {
   /** A router stands for its clients, whose links have no {@code conditions.link_latency}. */
   private Map<String, Map<String, Duration>> computeLatencies(TrialSettings settings) {
     ProcessGraph graph = settings.createProcessGraph();
+    Sites sites = new Sites(settings);
     Map<String, Map<String, Duration>> latencies = new HashMap<>();
     hostsByProcess.forEach(
         (client, clientHost) ->
             hostsByProcess.forEach(
                 (server, serverHost) -> {
-                  Duration latency = settings.conditions().linkLatency();
-                  if (!latency.isZero() && !graph.hasKind(client, ProcessKind.ROUTER)) {
+                  Duration latency = sites.getLatency(client, server).plus(graph.hasKind(client, ProcessKind.ROUTER) ? Duration.ZERO : settings.conditions().linkLatency());
+                  if (!latency.isZero()) {
                     latencies
                         .computeIfAbsent(clientHost, host -> new HashMap<>())
                         .put(serverHost, latency);

@@ -1,5 +1,6 @@
 package org.lossmeter.agent.network;
 
+import org.lossmeter.settings.Sites;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -51,6 +52,7 @@ public final class ProxyBackend implements NetworkBackend {
 
   @Override
   public void startLinks(AttemptPlan plan) throws IOException {
+    Sites sites = new Sites(plan.settings());
     for (ProxyPlan proxy : plan.proxies()) {
       if (reservations.containsAddress(proxy.address())) {
         proxies.add(
@@ -60,7 +62,7 @@ public final class ProxyBackend implements NetworkBackend {
                 proxy,
                 plan.getProcess(proxy.to()).resolvePort(proxy.port()),
                 proxyTable,
-                plan.settings().conditions().linkLatency()));
+                plan.settings().conditions().linkLatency().plus(sites.getLatency(proxy.from(), proxy.to()))));
       }
     }
   }

@@ -72,7 +72,7 @@ public final class LoadStart {
     RateSearch search =
         new RateSearch(
             settings.load().rate(),
-            settings.conditions().linkLatency(),
+            settings.conditions().computeMaxLatency(),
             workers.getSchedule(),
             elapsedMillis);
     workers.setSchedule(search.getSchedule());

@@ -1,5 +1,6 @@
 package org.lossmeter.settings.reader;
 
+import org.lossmeter.settings.Conditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,9 @@ public final class FaultReader {
           "flapping-link",
           "damaged-log-tail");
 
+  /** These need {@code conditions.sites}. The primary's site may hold the majority, and then returns. */
+  public static final List<String> SITE_PRESETS = List.of("site-power-cut", "site-partition");
+
   /** In these presets the primary returns, and may keep its role. */
   private static final Set<String> RESTARTING_PRESETS =
       Set.of(
@@ -83,6 +87,7 @@ public final class FaultReader {
   private final PresetVariables variables;
   private final DatabaseSettings database;
   private final FailoverSettings failover;
+  private final boolean hasSites;
   private final boolean electionNeedsPrimary;
   private final Map<Value, Duration> offsets = new LinkedHashMap<>();
   private final List<Value> concurrentHarnessFaults = new ArrayList<>();
@@ -92,15 +97,16 @@ public final class FaultReader {
       ReplicationSettings replication,
       FailoverSettings failover,
       LoadSettings load,
-      NetworkMode network) {
+      Conditions conditions) {
     this.database = database;
     this.failover = failover;
+    this.hasSites = !conditions.sites().isEmpty();
     this.electionNeedsPrimary =
         database.nodes() == 2 && failover.hasBuiltinManager() && failover.requireQuorum();
     this.variables = new PresetVariables(database, replication, failover, load);
     this.metRequirements =
         Arrays.stream(Requirement.values())
-            .filter(requirement -> requirement.isMet(database, replication, failover, network))
+            .filter(requirement -> requirement.isMet(database, replication, failover, conditions.network()))
             .collect(Collectors.toSet());
   }
 
@@ -160,6 +166,8 @@ public final class FaultReader {
                               + String.join(", ", PRESETS)
                               + ", "
                               + String.join(", ", EXTENDED_PRESETS)
+                              + ", "
+                              + String.join(", ", SITE_PRESETS)
                               + ", none, or any name together with fault.steps"));
       readParameters(label, name -> false, section);
       FaultSchedule schedule = readSteps(customSteps);
@@ -210,6 +218,7 @@ public final class FaultReader {
         mayDisconnect ? List.of(faultType, "replica-disconnect") : List.of(faultType);
     return !mayGoUndetected
         && !RESTARTING_PRESETS.contains(faultType)
+        && !SITE_PRESETS.contains(faultType)
         && database.resolveType().listManagerTypes().stream()
             .filter(manager -> manager.name().equals(failover.manager()))
             .noneMatch(
@@ -217,7 +226,7 @@ public final class FaultReader {
   }
 
   public static boolean isPreset(String faultType) {
-    return PRESETS.contains(faultType) || EXTENDED_PRESETS.contains(faultType);
+    return PRESETS.contains(faultType) || EXTENDED_PRESETS.contains(faultType) || SITE_PRESETS.contains(faultType);
   }
 
   HarnessFault readHarnessFault(Value value) {
@@ -290,6 +299,9 @@ public final class FaultReader {
     if (preset.equals(NO_FAULT)) {
       readParameters(preset, name -> false, section);
       return FaultSchedule.of(Json.getMapper().createArrayNode());
+    }
+    if (SITE_PRESETS.contains(preset) && !hasSites) {
+      throw new UsageException("the fault " + preset + " needs conditions.sites");
     }
     PresetTemplate template = new PresetTemplate(preset);
     if (electionNeedsPrimary && needsElectionWithoutPrimary(preset, varied)) {

@@ -99,9 +99,9 @@ public final class TrialReader {
     LoadSettings load = readLoad(section, cores, database, replication);
     FailoverSettings failover =
         readFailover(section, database, observed == null && database.configuration() != null);
-    Conditions conditions = readConditions(section, defaultNetwork);
+    Conditions conditions = ConditionsReader.readConditions(section, defaultNetwork);
     FaultReader faultReader =
-        new FaultReader(database, replication, failover, load, conditions.network());
+        new FaultReader(database, replication, failover, load, conditions);
     TrialSettings settings =
         new TrialSettings(
             section
@@ -121,42 +121,12 @@ public final class TrialReader {
       return readWithNetwork(layer, cores, defaultSeed, observed, NetworkMode.NAMESPACE);
     }
     section.refuseUnknownNames();
-    checkNamespaces(section, settings);
+    ConditionsReader.checkConditions(section, settings);
     checkAttachment(section, settings);
     faultReader.checkOffsets(settings);
     section.findValue("fault.count").ifPresent(count -> FaultReader.checkCount(settings, count));
     new StepValidator(settings, faultReader.getSourcedSteps()).checkSteps();
     return settings;
-  }
-
-  private static Conditions readConditions(Section section, NetworkMode defaultNetwork) {
-    NetworkMode network = section.getChoice("conditions.network", defaultNetwork);
-    return new Conditions(
-        section.getDuration(
-            "conditions.link_latency",
-            network == NetworkMode.PROXY ? "250us" : "0s",
-            "0s",
-            "250ms"),
-        section.getDuration("conditions.clock_skew", "0s", "0s", "168h"),
-        section.getDecimal("conditions.timeout_share", 0, 0.5),
-        network);
-  }
-
-  private static void checkNamespaces(Section section, TrialSettings settings) {
-    Map.of(
-            "database.cluster",
-            settings.database().cluster() != null,
-            "placement",
-            settings.placement() == PlacementMode.SPREAD)
-        .forEach(
-            (name, conflicts) -> {
-              if (conflicts && settings.conditions().usesNamespaces()) {
-                throw section
-                    .findValue(name)
-                    .orElseThrow()
-                    .createError("needs conditions.network: proxy");
-              }
-            });
   }
 
   private static DatabaseSettings readDatabase(Section section) {
@@ -276,7 +246,7 @@ public final class TrialReader {
             ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3))
                 .plusSeconds(
                     FailoverSettings.estimateLinkTime(
-                            readConditions(section, NetworkMode.PROXY).linkLatency())
+                            ConditionsReader.readConditions(section, NetworkMode.PROXY).computeMaxLatency())
                         .toSeconds()));
     if (!provisional && deadline.compareTo(detection) <= 0) {
       throw section

@@ -1,0 +1,7 @@
+- *slow-disks
+- *lag
+- {<<: *on-ack, name: fault, action: link-stall, target: primary-site, peers: [peers, clients]}
+- {action: wait, duration: "${fault.duration}"}
+- *hold
+- {action: wait, until: promotion}
+- {action: heal}

@@ -1,0 +1,6 @@
+- *slow-disks
+- *lag
+- {<<: *on-ack, name: fault, action: power-cut, target: primary-site, auto_restart: false}
+- {action: heal}
+- {action: wait, until: promotion}
+- {action: restart, target: "targets-of:fault"}
