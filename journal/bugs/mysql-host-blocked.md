@@ -24,8 +24,11 @@ have `SO_LINGER` 0 until their handshake ends. The server cannot get the address
 **Cost.** Without link faults, administrative connections to an existing cluster bypass the relay.
 
 **What set-up now [refuses](../probe-data-on-existing-clusters.md)**, by reading and not measured. A TCP proxy that turns a reset into an orderly close makes every
-probe count again. Only a new connection distinguishes a paused server from one that has returned, so their number has no bound. With link
-faults, lossmeter's relay is such a proxy for the handshakes within the limit, which add up if further attempts start during the pause.
+probe count again. Only a new connection distinguishes a paused server from one that has returned, so their number has no bound.
+
+**Third fix.** With link faults, lossmeter's own relay was such a proxy, so they were refused on a server with default settings. The relay now keeps
+`SO_LINGER` 0 until a connection has carried a byte. Passing on the client's reset would not have covered the exit of the process.
+`DialerTest.localEndpointResetsOnlyAConnectionThatCarriedNoByte` checks it.
 
 **Tests.** `MysqlConnectorTest`. `abandonedHandshakeEndsWithAReset` failed without the second fix, as did a first version of
 `probeThatTimesOutAdmitsNoFurtherHandshake` that imitated the driver.

@@ -1,5 +1,6 @@
 package org.lossmeter.network;
 
+import org.lossmeter.network.channel.UnusedConnectionReset;
 import org.lossmeter.settings.Sites;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -123,7 +124,7 @@ public final class Dialer implements AutoCloseable {
             // Binding blocks, so it cannot be left to the forwarders' own event loop.
             openTapTarget(peer);
           }
-          return getEndpoint(startForwarder(loop -> openChannel(peer, loop, channel -> {})));
+          return getEndpoint(startForwarder(loop -> openChannel(peer, loop, UnusedConnectionReset::attachChannel)));
         });
   }
 

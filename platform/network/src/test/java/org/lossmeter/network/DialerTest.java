@@ -1,5 +1,8 @@
 package org.lossmeter.network;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -60,6 +63,45 @@ class DialerTest {
     for (AutoCloseable resource : resources) {
       resource.close();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void localEndpointResetsOnlyAConnectionThatCarriedNoByte(boolean used) throws IOException {
+    Socket client = connectTo(createDialer(WORKER).openLocalEndpoint(DATABASE).port());
+    Socket database = registerResource(acceptConnection(listener));
+    if (used) {
+      sendText(database, "greeting");
+      assertReceives(client, "greeting");
+    }
+
+    client.close();
+
+    if (used) {
+      assertThat(database.getInputStream().read()).isEqualTo(-1);
+    } else {
+      assertThatThrownBy(database.getInputStream()::read).hasMessage("Connection reset");
+    }
+  }
+
+  @Test
+  void workersLinkToAnotherSiteHasItsLatencyEachWay() throws Exception {
+    Dialer dialer =
+        createDialer(
+            WORKER,
+            "conditions.sites={east: [database-1, database-2, database-3], west: worker-1}",
+            "conditions.site_latency=100ms");
+    Socket client = registerResource(connectTo(dialer.openLocalEndpoint(DATABASE).port()));
+    Socket database = registerResource(acceptConnection(listener));
+    long startNanos = System.nanoTime();
+
+    sendText(client, "write");
+    assertReceives(database, "write");
+    sendText(database, "ack");
+    assertReceives(client, "ack");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(200));
   }
 
   @Test

@@ -219,9 +219,7 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
     try (Connection connection =
         socket.openConnection(() -> connector.openUnlimitedConnection(node, STATUS_TIMEOUT))) {
       new HostBlocking(node, variables, HostBlocking.queryPeer(new SqlSession(connection)))
-          .refuseProxy(
-              socket.getLocalPort(),
-              plan.settings().fault().steps().stream().anyMatch(FaultStep::affectsLinks));
+          .refuseProxy(socket.getLocalPort());
     } catch (SQLException e) {
       throw new IOException(node + ": " + e.getMessage(), e);
     }

@@ -35,16 +35,14 @@ record HostBlocking(String node, ServerVariables variables, String peer) {
    * Throws if the host can be blocked and a proxy carries its connections.
    *
    * @param localPort the client's own port of the connection from {@code peer}
-   * @param hasLinkFaults whether lossmeter's relay carries the trial's connections
    */
-  void refuseProxy(int localPort, boolean hasLinkFaults) throws PermanentSetupException {
-    if (isPossible() && (hasLinkFaults || !peer.endsWith(":" + localPort))) {
+  void refuseProxy(int localPort) throws PermanentSetupException {
+    if (isPossible() && !peer.endsWith(":" + localPort)) {
       throw new PermanentSetupException(
-          "%s has max_connect_errors=%s and is reached through %s, so a pause of that node could block this host; set max_connect_errors to at least %s, or host_cache_size to 0"
+          "%s has max_connect_errors=%s and is reached through a proxy, so a pause of that node could block this host; set max_connect_errors to at least %s, or host_cache_size to 0"
               .formatted(
                   node,
                   variables.getText("max_connect_errors"),
-                  hasLinkFaults ? "the relay of the link faults" : "a proxy",
                   MIN_SAFE_ERROR_LIMIT));
     }
   }

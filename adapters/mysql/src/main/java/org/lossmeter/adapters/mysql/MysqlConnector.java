@@ -161,12 +161,14 @@ final class MysqlConnector implements SqlConnector {
         Math.max(2, MAX_UNANSWERED_HANDSHAKES / (plan.settings().load().workers() + 1)),
         timeout,
         () -> connectDriver(node, address, HandshakeLimiter.PROBE_TIMEOUT));
-    // The relay that applies link faults would turn the reset into an orderly close.
+    // The relay hides why a connection failed, so it is bypassed unless it applies link faults.
+    Endpoint route =
+        plan.settings().fault().steps().stream().anyMatch(FaultStep::affectsLinks)
+            ? endpoints.apply(node)
+            : address;
     Connection connection =
         sessionSql.equals(ADMIN_SESSION_SQL)
-                && plan.settings().fault().steps().stream().noneMatch(FaultStep::affectsLinks)
-            ? new AbortiveSocket(timeout)
-                .openConnection(() -> connectDriver(node, address, timeout))
+            ? new AbortiveSocket(timeout).openConnection(() -> connectDriver(node, route, timeout))
             : openUnlimitedConnection(node, timeout);
     limiter.resetCount();
     return connection;

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,11 +15,10 @@ class HostBlockingTest {
           Map.of(
               "skip_name_resolve", "OFF", "host_cache_size", "279", "max_connect_errors", "100"));
 
-  @ParameterizedTest
-  @CsvSource({"proxy.example:50000, false", "client.example:40000, true"})
-  void proxyIsRefusedUnderTheDefaults(String peer, boolean hasLinkFaults) {
+  @Test
+  void proxyIsRefusedUnderTheDefaults() {
     assertThatThrownBy(
-            () -> new HostBlocking("node", DEFAULTS, peer).refuseProxy(LOCAL_PORT, hasLinkFaults))
+            () -> new HostBlocking("node", DEFAULTS, "proxy.example:50000").refuseProxy(LOCAL_PORT))
         .hasMessageContainingAll("max_connect_errors=100", "host_cache_size to 0");
   }
 
@@ -33,6 +33,6 @@ class HostBlockingTest {
   void harmlessRouteIsAccepted(String peer, String name, String value) {
     HostBlocking blocking = new HostBlocking("node", DEFAULTS.withValue(name, value), peer);
 
-    assertThatCode(() -> blocking.refuseProxy(LOCAL_PORT, false)).doesNotThrowAnyException();
+    assertThatCode(() -> blocking.refuseProxy(LOCAL_PORT)).doesNotThrowAnyException();
   }
 }

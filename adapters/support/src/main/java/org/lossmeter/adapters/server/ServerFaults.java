@@ -67,9 +67,9 @@ public final class ServerFaults {
             ? Set.of()
             : listActions(settings, Role.FAILOVER_MANAGER);
     for (Action action : toolActions) {
-      if (VOLUME_ACTIONS.contains(action)) {
+      if (action != Action.POWER_CUT && VOLUME_ACTIONS.contains(action)) {
         throw new UsageException(
-            "the action %s on a process of failover.manager %s is not supported; use signal"
+            "the action %s on a process of failover.manager %s is not supported; use signal or power-cut"
                 .formatted(action.getLabel(), settings.failover().manager()));
       }
     }

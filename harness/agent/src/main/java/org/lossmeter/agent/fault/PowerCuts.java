@@ -142,6 +142,10 @@ public final class PowerCuts {
 
   private DiscardedWrites discardWrites(ManagedProcess target, boolean tornWrites)
       throws IOException {
+    if (target.isNative() && target.getRole() != Role.DATABASE) {
+      // A failover tool's files are on no volume.
+      return new DiscardedWrites(0, 0);
+    }
     if (target.isNative()) {
       return target
           .getNodeLauncher()
