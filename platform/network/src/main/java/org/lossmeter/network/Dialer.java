@@ -1,7 +1,5 @@
 package org.lossmeter.network;
 
-import org.lossmeter.network.channel.UnusedConnectionReset;
-import org.lossmeter.settings.Sites;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -23,11 +21,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.channel.Channels;
+import org.lossmeter.network.channel.UnusedConnectionReset;
 import org.lossmeter.network.link.Relay;
 import org.lossmeter.network.link.ReplyStalls;
 import org.lossmeter.network.link.SocketDrain;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Sites;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -124,7 +124,9 @@ public final class Dialer implements AutoCloseable {
             // Binding blocks, so it cannot be left to the forwarders' own event loop.
             openTapTarget(peer);
           }
-          return getEndpoint(startForwarder(loop -> openChannel(peer, loop, UnusedConnectionReset::attachChannel)));
+          return getEndpoint(
+              startForwarder(
+                  loop -> openChannel(peer, loop, UnusedConnectionReset::attachChannel)));
         });
   }
 
@@ -178,7 +180,8 @@ public final class Dialer implements AutoCloseable {
         channel -> {
           if (direct) {
             // A proxy or the namespaces' relay adds the latency of every other process.
-            links.attachChannel(channel, selfName, peer, worker ? sites.getLatency(selfName, peer) : Duration.ZERO);
+            links.attachChannel(
+                channel, selfName, peer, worker ? sites.getLatency(selfName, peer) : Duration.ZERO);
           }
           if (replyStalls != null && isClientLink(peer)) {
             replyStalls.scheduleStall(channel, delivery);

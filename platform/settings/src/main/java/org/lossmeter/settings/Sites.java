@@ -26,7 +26,8 @@ public final class Sites {
     if (!sitesByProcess.isEmpty()) {
       Topology topology = settings.describeTopology();
       for (ProcessSpec process : settings.listProcesses()) {
-        findSite(process.node()).ifPresent(site -> sitesByProcess.putIfAbsent(process.name(), site));
+        findSite(process.node())
+            .ifPresent(site -> sitesByProcess.putIfAbsent(process.name(), site));
         if (process.role() == Role.WORKER) {
           findSite(process.name())
               .ifPresent(

@@ -117,8 +117,8 @@ public final class TargetBinding {
   /** Returns the other ends of a link fault: by default every process that is not a target. */
   public List<String> resolvePeers(FaultStep step) {
     List<String> targets = resolveTargets(step);
-    return resolveSelectors(step,
-            step.peers().isEmpty() && step.affectsLinks() ? List.of("all") : step.peers())
+    return resolveSelectors(
+            step, step.peers().isEmpty() && step.affectsLinks() ? List.of("all") : step.peers())
         .filter(peer -> !targets.contains(peer))
         .toList();
   }

@@ -48,7 +48,8 @@ class SitesTest {
   @ValueSource(strings = {"site-power-cut", "site-partition"})
   void presetAcceptsARecoveryAndItsSettingsCanBeRepeated(String preset) {
     TrialSettings settings =
-        loadSettings(SITES, "conditions.site_latency=40ms", "fault.type=" + preset, "fault.count=5");
+        loadSettings(
+            SITES, "conditions.site_latency=40ms", "fault.type=" + preset, "fault.count=5");
 
     assertThat(settings.fault().requiresFailover()).isFalse();
     assertThat(Json.fromBytes(Json.toBytes(settings), TrialSettings.class)).isEqualTo(settings);

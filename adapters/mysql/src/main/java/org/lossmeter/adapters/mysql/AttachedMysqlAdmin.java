@@ -22,7 +22,6 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.FaultStep;
 
 /**
  * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.

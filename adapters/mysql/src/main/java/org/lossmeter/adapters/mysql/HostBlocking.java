@@ -40,10 +40,7 @@ record HostBlocking(String node, ServerVariables variables, String peer) {
     if (isPossible() && !peer.endsWith(":" + localPort)) {
       throw new PermanentSetupException(
           "%s has max_connect_errors=%s and is reached through a proxy, so a pause of that node could block this host; set max_connect_errors to at least %s, or host_cache_size to 0"
-              .formatted(
-                  node,
-                  variables.getText("max_connect_errors"),
-                  MIN_SAFE_ERROR_LIMIT));
+              .formatted(node, variables.getText("max_connect_errors"), MIN_SAFE_ERROR_LIMIT));
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.lossmeter.agent.network;
 
-import org.lossmeter.settings.Sites;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Commands;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Sites;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
@@ -161,7 +161,13 @@ public final class NamespaceBackend implements NetworkBackend {
         (client, clientHost) ->
             hostsByProcess.forEach(
                 (server, serverHost) -> {
-                  Duration latency = sites.getLatency(client, server).plus(graph.hasKind(client, ProcessKind.ROUTER) ? Duration.ZERO : settings.conditions().linkLatency());
+                  Duration latency =
+                      sites
+                          .getLatency(client, server)
+                          .plus(
+                              graph.hasKind(client, ProcessKind.ROUTER)
+                                  ? Duration.ZERO
+                                  : settings.conditions().linkLatency());
                   if (!latency.isZero()) {
                     latencies
                         .computeIfAbsent(clientHost, host -> new HashMap<>())

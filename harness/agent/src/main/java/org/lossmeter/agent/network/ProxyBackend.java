@@ -1,6 +1,5 @@
 package org.lossmeter.agent.network;
 
-import org.lossmeter.settings.Sites;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,6 +19,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ProxyPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Sites;
 
 /**
  * Runs every process in the machine's own network. Link rules act in a user-space proxy for each
@@ -62,7 +62,10 @@ public final class ProxyBackend implements NetworkBackend {
                 proxy,
                 plan.getProcess(proxy.to()).resolvePort(proxy.port()),
                 proxyTable,
-                plan.settings().conditions().linkLatency().plus(sites.getLatency(proxy.from(), proxy.to()))));
+                plan.settings()
+                    .conditions()
+                    .linkLatency()
+                    .plus(sites.getLatency(proxy.from(), proxy.to()))));
       }
     }
   }

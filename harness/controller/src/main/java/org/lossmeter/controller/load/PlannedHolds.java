@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Retransmissions;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.settings.FaultStep;
@@ -56,6 +57,10 @@ public record PlannedHolds(TrialSettings settings) {
                 step.findParameters(ProcessActions.PeriodicPause.class)
                     .map(ProcessActions.PeriodicPause::delay))
         .or(() -> step.findParameters(LinkActions.Limit.class).map(this::computeTransmissionTime))
+        .or(
+            () ->
+                step.findParameters(LinkActions.Loss.class)
+                    .map(loss -> Retransmissions.estimateDelay(loss.share())))
         .map(Duration::toMillis);
   }
 

@@ -1,6 +1,5 @@
 package org.lossmeter.settings.reader;
 
-import org.lossmeter.settings.Conditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.common.fact.ReferenceStep;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.Conditions;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FailoverSettings;
@@ -25,7 +25,6 @@ import org.lossmeter.settings.FaultSchedule;
 import org.lossmeter.settings.FaultSettings;
 import org.lossmeter.settings.HarnessFault;
 import org.lossmeter.settings.LoadSettings;
-import org.lossmeter.settings.NetworkMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.RoundSchedule;
 import org.lossmeter.settings.TrialSettings;
@@ -62,7 +61,10 @@ public final class FaultReader {
           "flapping-link",
           "damaged-log-tail");
 
-  /** These need {@code conditions.sites}. The primary's site may hold the majority, and then returns. */
+  /**
+   * These need {@code conditions.sites}. The primary's site may hold the majority, and then
+   * returns.
+   */
   public static final List<String> SITE_PRESETS = List.of("site-power-cut", "site-partition");
 
   /** In these presets the primary returns, and may keep its role. */
@@ -106,7 +108,9 @@ public final class FaultReader {
     this.variables = new PresetVariables(database, replication, failover, load);
     this.metRequirements =
         Arrays.stream(Requirement.values())
-            .filter(requirement -> requirement.isMet(database, replication, failover, conditions.network()))
+            .filter(
+                requirement ->
+                    requirement.isMet(database, replication, failover, conditions.network()))
             .collect(Collectors.toSet());
   }
 
@@ -226,7 +230,9 @@ public final class FaultReader {
   }
 
   public static boolean isPreset(String faultType) {
-    return PRESETS.contains(faultType) || EXTENDED_PRESETS.contains(faultType) || SITE_PRESETS.contains(faultType);
+    return PRESETS.contains(faultType)
+        || EXTENDED_PRESETS.contains(faultType)
+        || SITE_PRESETS.contains(faultType);
   }
 
   HarnessFault readHarnessFault(Value value) {

@@ -3,7 +3,6 @@ package org.lossmeter.settings.reader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -100,8 +99,7 @@ public final class TrialReader {
     FailoverSettings failover =
         readFailover(section, database, observed == null && database.configuration() != null);
     Conditions conditions = ConditionsReader.readConditions(section, defaultNetwork);
-    FaultReader faultReader =
-        new FaultReader(database, replication, failover, load, conditions);
+    FaultReader faultReader = new FaultReader(database, replication, failover, load, conditions);
     TrialSettings settings =
         new TrialSettings(
             section
@@ -246,7 +244,8 @@ public final class TrialReader {
             ObjectUtils.max(Duration.ofSeconds(30), detection.multipliedBy(3))
                 .plusSeconds(
                     FailoverSettings.estimateLinkTime(
-                            ConditionsReader.readConditions(section, NetworkMode.PROXY).computeMaxLatency())
+                            ConditionsReader.readConditions(section, NetworkMode.PROXY)
+                                .computeMaxLatency())
                         .toSeconds()));
     if (!provisional && deadline.compareTo(detection) <= 0) {
       throw section
