@@ -25,6 +25,7 @@ import org.lossmeter.recording.cause.LossCause;
  * @param steadyLatencyP50Micros the highest of the workers' values in the window before the fault;
  *     likewise {@code steadyLatencyP99Micros}
  * @param commitsPerSecond of all workers in that window; empty without transactions
+ * @param acksPerSecond the acknowledged writes of all workers in that window
  * @param explanations the largest loss first
  * @param localPrograms whether a rerun needs the programs or adapter jars of a local configuration
  * @param localConfigurationFile the argument of {@code --local-config}, as the user gave it
@@ -41,6 +42,8 @@ public record Diagnosis(
     List<@Nullable Long> steadyLatencyP99Micros,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<@Nullable Long> commitsPerSecond,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<@Nullable Long> acksPerSecond,
     List<Explanation> explanations,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean localPrograms,
     @Nullable String localConfigurationFile,
@@ -53,8 +56,8 @@ public record Diagnosis(
 
   public static final Diagnosis NONE =
       new Diagnosis(
-          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), false, null,
-          null, List.of());
+          List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
+          false, null, null, List.of());
 
   /**
    * Returns the timings and explanations of the rounds with {@code numbers}, which count from 1.
@@ -75,6 +78,7 @@ public record Diagnosis(
         select.apply(steadyLatencyP50Micros),
         select.apply(steadyLatencyP99Micros),
         select.apply(commitsPerSecond),
+        select.apply(acksPerSecond),
         explanations.stream()
             .filter(explanation -> !Collections.disjoint(explanation.rounds(), numbers))
             .toList(),

@@ -42,6 +42,7 @@ import picocli.CommandLine.TypeConversionException;
       AnalyzeCommand.class,
       WritesCommand.class,
       ReportCommand.class,
+      CompareCommand.class,
       VerifyCommand.class,
       LedgerCommand.class,
       DataCommand.class,

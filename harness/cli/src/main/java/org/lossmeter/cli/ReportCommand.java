@@ -29,7 +29,6 @@ import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ReportFormat;
-import org.lossmeter.report.Verification;
 import org.lossmeter.result.Answer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,12 +82,7 @@ final class ReportCommand implements Callable<Integer> {
         continue;
       }
       CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
-      Verification verification =
-          snapshot.running()
-              ? Verification.verifyRunningCampaign(
-                  directory, snapshot.published(), snapshot.result())
-              : Verification.verifyWithCache(directory, snapshot.published(), snapshot.result());
-      List<String> problems = new ArrayList<>(verification.problems());
+      List<String> problems = new ArrayList<>(SnapshotChecks.verifyResults(directory, snapshot));
       problems.addAll(snapshot.problems());
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(directory, problems);

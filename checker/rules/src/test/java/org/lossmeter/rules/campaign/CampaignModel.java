@@ -199,9 +199,10 @@ final class CampaignModel {
                   List.of(),
                   List.of(),
                   List.of(),
+                  List.of(),
                   false,
                   null,
-                  new ObservedSetup(replication, List.of()),
+                  new ObservedSetup(replication, List.of(), List.of()),
                   List.of()),
           List.of());
     }

@@ -19,6 +19,8 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.Counts;
@@ -47,6 +49,7 @@ public final class TrialDiagnosis {
     List<@Nullable Long> medians = new ArrayList<>();
     List<@Nullable Long> tails = new ArrayList<>();
     List<@Nullable Long> commitRates = new ArrayList<>();
+    List<@Nullable Long> ackRates = new ArrayList<>();
     int roundCount = trial.observations() == null ? 0 : trial.observations().rounds().size();
     for (int number = 1; number <= roundCount; number++) {
       Optional<RoundFacts> round = Optional.ofNullable(rounds.get(number));
@@ -61,6 +64,7 @@ public final class TrialDiagnosis {
       totalDowntimes.add(outages == null ? null : AckHistory.Interval.sumMillis(outages));
       medians.add(round.flatMap(facts -> findLatency(facts, "p50_micros")).orElse(null));
       tails.add(round.flatMap(facts -> findLatency(facts, "p99_micros")).orElse(null));
+      ackRates.add(computeAckRate(Objects.requireNonNull(trial.observations()).getRound(number)));
       if (trial.settings().path("load").has("writes_per_commit")) {
         commitRates.add(
             round
@@ -75,12 +79,26 @@ public final class TrialDiagnosis {
         medians,
         tails,
         commitRates,
+        ackRates,
         explainLosses(recording, result, rounds),
         recording.events().stream()
             .anyMatch(event -> event.kind().equals(EventKinds.LOCAL_PROGRAMS)),
         trial.labels().get(Diagnosis.LOCAL_CONFIGURATION_LABEL),
         trial.observations() == null ? null : ObservedSetup.of(trial.observations().servers()),
         PromotionObstacles.listObstacles(recording.events(), result.reasons()));
+  }
+
+  /** Returns null unless the round has a window of steady load. */
+  private static @Nullable Long computeAckRate(RoundObservation round) {
+    LoadObservation start = round.windowStart();
+    LoadObservation end = round.faultStart();
+    if (start == null || end == null || end.millis() <= start.millis()) {
+      return null;
+    }
+    return Math.round(
+        1000.0
+            * (end.countAcknowledged() - start.countAcknowledged())
+            / (end.millis() - start.millis()));
   }
 
   /** A percentile of all clients lies between the lowest and the highest of the workers' values. */

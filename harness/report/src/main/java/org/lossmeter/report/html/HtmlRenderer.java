@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
+import org.lossmeter.report.comparison.CampaignComparison;
+import org.lossmeter.report.comparison.ComparisonView;
 import org.lossmeter.report.view.CampaignView;
 import org.lossmeter.report.view.FaultResult;
 import org.lossmeter.report.view.RerunCommand;
@@ -58,6 +60,10 @@ public final class HtmlRenderer {
     List<LossBar> bars = LossBar.listBars(FaultResult.listResults(view.profiles()));
     Map<String, String> sections = renderSections(report.baseDirectory(), listCandidates(bars));
     return renderTemplate("campaign.jte", Map.of("page", new CampaignPage(view, bars, sections)));
+  }
+
+  public static String renderComparison(CampaignComparison comparison) {
+    return renderTemplate("comparison.jte", Map.of("view", new ComparisonView(comparison)));
   }
 
   private static List<Candidate> listCandidates(List<LossBar> bars) {

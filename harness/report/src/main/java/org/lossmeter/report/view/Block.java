@@ -20,11 +20,11 @@ public record Block(
     paragraphs = paragraphs.stream().filter(paragraph -> !paragraph.text().isEmpty()).toList();
   }
 
-  static Block ofTable(String heading, Table table) {
+  public static Block ofTable(String heading, Table table) {
     return new Block(heading, "", List.of(), table, null);
   }
 
-  static Block ofLines(String heading, List<String> lines) {
+  public static Block ofLines(String heading, List<String> lines) {
     return new Block(
         heading,
         "",

@@ -7,8 +7,8 @@ import java.util.function.Function;
 
 /** Formatted, unescaped cells that the text, Markdown and HTML formats lay out. */
 public record Table(List<Column> columns, List<List<String>> rows) {
-  static final Table EMPTY = new Table(List.of(), List.of());
-  static final String NO_VALUE = "-";
+  public static final Table EMPTY = new Table(List.of(), List.of());
+  public static final String NO_VALUE = "-";
 
   /** A column's title and alignment. */
   public record Column(String title, boolean rightAligned) {
