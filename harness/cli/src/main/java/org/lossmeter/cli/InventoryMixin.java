@@ -41,6 +41,6 @@ final class InventoryMixin {
     }
     Inventory inventory = InventoryLoader.load(inventoryFile);
     return new FleetOptions(
-        inventory.agents(), inventory.network(), credentialsDirectory, localConfigurationFile);
+        inventory.agents(), inventory.network(), inventoryFile, credentialsDirectory, localConfigurationFile);
   }
 }

@@ -73,6 +73,7 @@ final class StatusCommand implements Callable<Integer> {
       throws IOException {
     if (OutputLock.isLocked(directory)) {
       stdout.println("Running: " + progress.formatSummary() + ".");
+      progress.unhealthyMachines().forEach(status -> stdout.println("  " + status.formatLine()));
       progress.runningAttempts().forEach((name, line) -> stdout.println("  " + name + ": " + line));
     } else if (progress.finishedTrials() < progress.plannedTrials()
         || result.trials().stream().anyMatch(TrialSummary::pending)) {

@@ -28,6 +28,13 @@ public interface AgentApi {
   /** Records that the coordinator of {@code runId} is alive or, if that is empty, has exited. */
   CompletableFuture<Void> renewClaim(long generation, String runId);
 
+  /**
+   * Gives this agent to the campaign {@code runId}, which is already running. The campaign may have
+   * started before the agent's last run, so {@code generation} also replaces a higher one. Fails if
+   * the agent has a live claim or an active attempt.
+   */
+  CompletableFuture<Void> joinRun(long generation, String runId);
+
   CompletableFuture<RunClaim> getClaim();
 
   /** Returns the nodes of {@code database.cluster} in this agent's local configuration. */

@@ -1,5 +1,6 @@
 package org.lossmeter.control;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Duration;
 
 /**
@@ -9,4 +10,13 @@ import java.time.Duration;
  * @param renewalCount grows with every heartbeat
  * @param age the time since that heartbeat
  */
-public record RunClaim(String runId, long renewalCount, Duration age) {}
+public record RunClaim(String runId, long renewalCount, Duration age) {
+  /** Covers three heartbeats. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Returns whether the run's coordinator may be alive. */
+  @JsonIgnore
+  public boolean isLive() {
+    return !runId.isEmpty() && age.compareTo(TIMEOUT) <= 0;
+  }
+}

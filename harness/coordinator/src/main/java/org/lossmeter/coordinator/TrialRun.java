@@ -80,6 +80,7 @@ public final class TrialRun {
       fleet.claimAgents(info.attemptId());
       awaitCluster(fleet);
       logStart(info, placement);
+      fleet.warnOfSharedLedgerMachines(placement);
 
       AttemptContext context =
           new AttemptContext(

@@ -117,6 +117,11 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Void> joinRun(long generation, String runId) {
+    return runAsync(() -> transferClaim(generation, runId));
+  }
+
+  @Override
   public CompletableFuture<RunClaim> getClaim() {
     return callAsync(claims::getClaim);
   }
@@ -492,10 +497,26 @@ public final class AgentService implements AgentApi {
   private synchronized AttemptRegistry admitCoordinator(long generation) throws IOException {
     checkGeneration(generation);
     if (generation > highestGeneration) {
-      DurableFiles.replace(generationFile, Json.toBytes(generation));
-      highestGeneration = generation;
+      storeGeneration(generation);
     }
     return attempts;
+  }
+
+  private synchronized void transferClaim(long generation, String runId) throws IOException {
+    RunClaim claim = claims.getClaim();
+    if (claim.isLive()) {
+      throw new IOException("the agent is in use by the run " + claim.runId());
+    }
+    if (attempts.listAttempts().stream().anyMatch(Attempt::isActive)) {
+      throw new IOException("the agent still runs an attempt");
+    }
+    storeGeneration(generation);
+    claims.renewClaim(runId);
+  }
+
+  private void storeGeneration(long generation) throws IOException {
+    DurableFiles.replace(generationFile, Json.toBytes(generation));
+    highestGeneration = generation;
   }
 
   /** Returns the attempts for a coordinator that is not fenced. Works on a full disk. */

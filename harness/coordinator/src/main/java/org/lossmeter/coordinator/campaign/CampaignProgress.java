@@ -2,6 +2,7 @@ package org.lossmeter.coordinator.campaign;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,11 +11,15 @@ import java.util.TreeSet;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.JsonFiles;
+import org.lossmeter.coordinator.fleet.MachineStatus;
 
 /**
  * The content of {@code progress.json}.
  *
  * @param finishedTrials trials with a conclusive attempt, or with no rerun left
+ * @param reachableMachines those that answer heartbeats, are in the inventory and have failed no
+ *     operation lately
+ * @param unhealthyMachines every machine whose state is not {@code available}
  * @param runningAttempts a line of progress by attempt directory
  * @param findings what the rounds of running attempts have found, by attempt directory
  * @param findingVersions the number of files in {@code round-findings} behind each of {@code
@@ -28,6 +33,7 @@ public record CampaignProgress(
     int queuedTrials,
     int machines,
     int reachableMachines,
+    List<MachineStatus> unhealthyMachines,
     Map<String, String> runningAttempts,
     Map<String, String> findings,
     Map<String, Integer> findingVersions,
@@ -35,8 +41,9 @@ public record CampaignProgress(
     boolean ended) {
   private static final String FILE_NAME = "progress.json";
 
-  /** Earlier releases wrote no {@code findings}. */
+  /** Earlier releases wrote no {@code unhealthyMachines} and no {@code findings}. */
   public CampaignProgress {
+    unhealthyMachines = Objects.requireNonNullElse(unhealthyMachines, List.of());
     findings = Objects.requireNonNullElse(findings, Map.of());
     findingVersions = Objects.requireNonNullElse(findingVersions, Map.of());
   }

@@ -11,12 +11,11 @@ import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
 import org.lossmeter.coordinator.placement.Placement;
-import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.report.CampaignResult;
 
 /**
  * Starts queued trials as machines become free, until the queue is empty or the run must stop.
- * Trials start strictly in order, so that small ones cannot starve a large one. Single-threaded.
+ * Single-threaded.
  */
 public final class CampaignScheduler {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -27,20 +26,21 @@ public final class CampaignScheduler {
 
   private final CampaignContext context;
   private final CampaignLimits limits;
-  private final ConcurrencyLimit concurrency;
+  private final Admission admission;
   private final TrialQueue queue;
   private final RunningAttempts running;
   private final CampaignManifests manifests;
   private final EarlierCampaigns earlier;
   private final CampaignRecovery recovery;
   private final ProgressPublisher publisher;
-  private final TrialShapes shapes = new TrialShapes();
   private final long startNanos = System.nanoTime();
 
   public CampaignScheduler(CampaignContext context, CampaignPlan plan, CampaignLimits limits) {
     this.context = context;
     this.limits = limits;
-    this.concurrency = new ConcurrencyLimit(limits.maxParallel());
+    this.admission =
+        new Admission(
+            limits, context.getFleet().getReservations(), context.getFleet().getSlowMachines());
     this.queue = new TrialQueue(plan);
     this.running = new RunningAttempts(context, queue);
     this.manifests = new CampaignManifests(context, queue);
@@ -55,6 +55,7 @@ public final class CampaignScheduler {
     try (running) {
       earlier.loadCampaigns();
       recovery.restoreAttempts();
+      context.getFleet().watchInventory();
       do {
         manifests.publishManifest();
         publisher.publishResult();
@@ -106,30 +107,22 @@ public final class CampaignScheduler {
       running.cancelStoppedProfiles();
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
       while (completion.isPresent()) {
-        concurrency.recordCompletion(running.countAttempts() + 1, completion.get().isDegraded());
         recovery.recordCompletion(completion.get().key());
         // A finding is recorded outside the output directory before it is printed.
         manifests.publishFindings();
         publisher.logCompletion(completion.get());
+        admission.recordCompletion(
+            completion.get().trial(), completion.get().placement(), completion.get().summary());
         completion = running.awaitCompletion(Duration.ZERO);
       }
     }
   }
 
-  /** Leaves out trials that cannot finish before the deadline, and those over the limit. */
   private List<CampaignTrial> listStartableTrials() {
     if (context.getCancellation().isCancelled() || manifests.isComplete()) {
       return List.of();
     }
-    Duration elapsed = getElapsed();
-    return queue.listQueuedTrials().stream()
-        .filter(
-            trial ->
-                limits.deadline() == null
-                    || !limits.exceedsDeadline(
-                        elapsed.plus(shapes.estimateShape(trial).duration())))
-        .limit(Math.max(0, concurrency.getLimit() - running.countAttempts()))
-        .toList();
+    return admission.selectTrials(queue.listQueuedTrials(), running.countAttempts(), getElapsed());
   }
 
   private void startTrials(List<CampaignTrial> trials) throws IOException {
@@ -141,18 +134,20 @@ public final class CampaignScheduler {
     if (clusterName.isPresent() && owner.isEmpty()) {
       return;
     }
-    List<Placement> placements =
-        Placer.placeTrials(
-            trials.stream().map(trial -> shapes.estimateShape(trial).demand()).iterator(),
-            context.getFleet().listAvailableMachines());
-    if (placements.isEmpty()) {
-      return;
-    }
+    boolean unsettled = context.getFleet().hasUnsettledMachine();
     Map<AttemptInfo, Placement> attempts = new LinkedHashMap<>();
-    for (int index = 0; index < placements.size(); index++) {
-      Placement placement =
-          owner.map(placements.get(index)::moveController).orElse(placements.get(index));
-      attempts.put(running.planAttempt(trials.get(index), placement), placement);
+    for (Admission.Start start :
+        admission.placeTrials(trials, context.getFleet().listAvailableMachines())) {
+      Placement placement = owner.map(start.placement()::moveController).orElse(start.placement());
+      if (unsettled && !placement.hasSeparateLedgerNodes()) {
+        // Seconds of waiting cost less than a whole attempt whose ledger nodes share a machine.
+        break;
+      }
+      context.getFleet().warnOfSharedLedgerMachines(placement);
+      attempts.put(running.planAttempt(start.trial(), placement), placement);
+    }
+    if (attempts.isEmpty()) {
+      return;
     }
     manifests.publishStart(attempts.keySet());
     attempts.forEach(running::startAttempt);

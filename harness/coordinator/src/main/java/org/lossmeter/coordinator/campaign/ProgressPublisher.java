@@ -12,6 +12,7 @@ import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
+import org.lossmeter.coordinator.fleet.MachineStatus;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
@@ -156,6 +157,9 @@ final class ProgressPublisher {
             queue.countQueuedTrials(),
             context.getFleet().listAgents().size(),
             context.getFleet().listAvailableMachines().size(),
+            context.getFleet().listMachineStatuses().stream()
+                .filter(status -> status.state() != MachineStatus.State.AVAILABLE)
+                .toList(),
             running.describeAttempts(),
             findings,
             findingVersions,

@@ -25,28 +25,20 @@ import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.coordinator.placement.Placement;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
-import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
  * Runs each attempt on a thread of its own, and holds its reservation meanwhile. Confined to the
  * scheduler's thread.
  */
 final class RunningAttempts implements AutoCloseable {
-  record Completion(AttemptKey key, CampaignTrial trial, AttemptSummary summary) {
-    /** Returns whether the attempt shows the symptoms of overloaded machines. */
-    boolean isDegraded() {
-      return TrialQueue.isDegradedBeforeFault(trial, summary)
-          || (summary.reasons().contains(Reason.UNDER_LOAD)
-              && (summary.evidence().rounds().planned() == 1 || !AttemptRules.isComplete(summary)));
-    }
-  }
+  record Completion(
+      AttemptKey key, CampaignTrial trial, Placement placement, AttemptSummary summary) {}
 
   private final CampaignContext context;
   private final TrialQueue queue;
@@ -199,10 +191,8 @@ final class RunningAttempts implements AutoCloseable {
           if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
             runner.deleteAgentFiles();
           }
-          Completion completion = new Completion(key, trial, summary);
-          context.getFleet().getReservations().recordHealth(placement, completion.isDegraded());
           release.run();
-          return completion;
+          return new Completion(key, trial, placement, summary);
         });
   }
 }

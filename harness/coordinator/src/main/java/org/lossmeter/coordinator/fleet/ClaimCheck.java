@@ -11,9 +11,6 @@ import org.lossmeter.control.RunClaim;
 
 /** Keeps a run from fencing another one that is alive but has no attempt on these agents now. */
 public final class ClaimCheck {
-  /** Covers three heartbeats. */
-  private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(10);
-
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private ClaimCheck() {}
@@ -46,15 +43,9 @@ public final class ClaimCheck {
     Map<Endpoint, RunClaim> claims =
         new LinkedHashMap<>(
             fleet
-                .callAgents(agents, CLAIM_TIMEOUT, (agent, client) -> client.getApi().getClaim())
+                .callAgents(agents, RunClaim.TIMEOUT, (agent, client) -> client.getApi().getClaim())
                 .values());
-    claims
-        .values()
-        .removeIf(
-            claim ->
-                claim.runId().isEmpty()
-                    || claim.runId().equals(runId)
-                    || claim.age().compareTo(CLAIM_TIMEOUT) > 0);
+    claims.values().removeIf(claim -> !claim.isLive() || claim.runId().equals(runId));
     return claims;
   }
 }

@@ -11,10 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.LocalAgent;
@@ -26,8 +31,13 @@ import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.coordinator.placement.ProcessDemand;
 import org.lossmeter.coordinator.placement.Resources;
+import org.lossmeter.coordinator.placement.SharedLedgerWarnings;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.settings.Inventory;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.NetworkCapacity;
 
@@ -37,24 +47,43 @@ public final class Fleet implements Closeable {
   private static final Duration HANDSHAKE_ALLOWANCE = Duration.ofMillis(30);
   private static final int EVENT_LOOP_THREADS = 2;
 
-  private final Map<Endpoint, Machine> machines = new LinkedHashMap<>();
+  private final FleetOptions options;
+  private final Consumer<String> log;
+  private final Membership membership;
   private final Reservations reservations;
+  private final SlowMachines slowMachines;
+  private final SharedLedgerWarnings ledgerWarnings;
   private final Closeable connections;
   private final @Nullable LocalAgent localAgent;
   private final Heartbeats heartbeats;
   private final ClusterOwners clusterOwners;
 
+  /** Separate from the heartbeats' thread, because reading the inventory can block. */
+  private final ScheduledExecutorService inventoryTimer =
+      Executors.newSingleThreadScheduledExecutor();
+
   private Fleet(
-      Map<Endpoint, AgentClient> clients,
+      Function<Endpoint, AgentClient> connector,
       Closeable connections,
       @Nullable LocalAgent localAgent,
       FleetOptions options,
       Consumer<String> log) {
+    this.options = options;
+    this.log = log;
     this.reservations = new Reservations(options.network());
-    clients.forEach((agent, client) -> machines.put(agent, new Machine(agent, client)));
+    this.membership =
+        new Membership(
+            localAgent == null ? options.agents() : List.of(localAgent.getEndpoint()),
+            connector,
+            reservations,
+            log);
+    // A run without an inventory has one machine by design.
+    Consumer<String> inventoryLog = localAgent == null ? log : line -> {};
+    this.slowMachines = new SlowMachines(System::nanoTime, inventoryLog);
+    this.ledgerWarnings = new SharedLedgerWarnings(inventoryLog);
     this.connections = connections;
     this.localAgent = localAgent;
-    this.heartbeats = new Heartbeats(machines.values(), reservations, log);
+    this.heartbeats = new Heartbeats(membership, reservations, log);
     this.clusterOwners =
         new ClusterOwners(
             listAgents(),
@@ -77,7 +106,7 @@ public final class Fleet implements Closeable {
             ? startLocalAgent(options, localDataDirectory, log)
             : connectInventory(options, log);
     try {
-      fleet.surveyMachines(log);
+      fleet.surveyMachines();
       return fleet;
     } catch (RuntimeException e) {
       fleet.close();
@@ -102,6 +131,25 @@ public final class Fleet implements Closeable {
     heartbeats.start(runId);
   }
 
+  /** Follows the edits of the inventory file from now on. Call it after {@link #claimAgents}. */
+  public void watchInventory() {
+    Path file = options.inventoryFile();
+    if (file == null) {
+      return;
+    }
+    InventoryWatcher watcher =
+        new InventoryWatcher(file, new Inventory(options.agents(), options.network()), log);
+    inventoryTimer.scheduleWithFixedDelay(
+        () -> {
+          Inventory inventory = watcher.pollInventory();
+          reservations.setNetwork(inventory.network());
+          membership.applyInventory(inventory.agents(), heartbeats::joinRun);
+        },
+        0,
+        Heartbeats.INTERVAL_SECONDS,
+        TimeUnit.SECONDS);
+  }
+
   /** Returns the fencing token that requests to start, stop or delete an attempt carry. */
   public long getGeneration() {
     return heartbeats.getGeneration();
@@ -124,15 +172,78 @@ public final class Fleet implements Closeable {
     return Replies.awaitAll(calls);
   }
 
+  /** Includes the agents that were removed from the inventory during this run. */
   public List<Endpoint> listAgents() {
-    return List.copyOf(machines.keySet());
+    return membership.listMembers().stream().map(Machine::getEndpoint).toList();
   }
 
   /** Returns the machines on which a trial may start now. */
   public List<MachineLoad> listAvailableMachines() {
     return reservations.listMachines().stream()
         .filter(load -> getMachine(load.agent()).isAvailable())
+        .map(slowMachines::applyHealth)
         .toList();
+  }
+
+  /** Returns whether {@link #listAvailableMachines} lacks a machine that may be back in seconds. */
+  public boolean hasUnsettledMachine() {
+    return membership.listMembers().stream().anyMatch(Machine::isUnsettled);
+  }
+
+  public List<MachineStatus> listMachineStatuses() {
+    Map<Endpoint, MachineStatus> statuses = new LinkedHashMap<>();
+    for (Machine machine : membership.listMembers()) {
+      Endpoint agent = machine.getEndpoint();
+      statuses.put(
+          agent,
+          machine
+              .findFailure()
+              .or(() -> slowMachines.findStatus(agent).filter(status -> !isLocal()))
+              .orElseGet(() -> new MachineStatus(agent, MachineStatus.State.AVAILABLE, "")));
+    }
+    statuses.putAll(membership.listChanges());
+    return List.copyOf(statuses.values());
+  }
+
+  /** Call it with the placement of each attempt that starts. */
+  public void warnOfSharedLedgerMachines(Placement placement) {
+    ledgerWarnings.checkPlacement(placement);
+  }
+
+  /**
+   * Reserves another machine for the process {@code processName} of a running attempt. Returns
+   * empty if every available one is in {@code excludedAgents}, is full or has one of its ledger
+   * nodes.
+   */
+  public Optional<Replacement> reserveReplacement(
+      Placement placement, String processName, Set<Endpoint> excludedAgents) {
+    ProcessDemand process = placement.getProcess(processName);
+    // Attempts that have lost the same machine must see each other's reservations.
+    synchronized (reservations) {
+      return Placer.chooseReplacementAgent(
+              placement,
+              process,
+              listAvailableMachines().stream()
+                  .filter(machine -> !excludedAgents.contains(machine.agent()))
+                  .toList())
+          .map(
+              agent -> {
+                Placement moved = placement.moveProcesses(process::equals, agent);
+                warnOfSharedLedgerMachines(moved);
+                return new Replacement(
+                    agent,
+                    moved,
+                    reservations.reserveResources(
+                        new Placement(
+                            Map.of(agent, List.of(process)),
+                            placement.traffic(),
+                            /* undersized= */ false)));
+              });
+    }
+  }
+
+  public SlowMachines getSlowMachines() {
+    return slowMachines;
   }
 
   /** Withholds new trials from a machine that failed an attempt, for longer each time. */
@@ -155,7 +266,7 @@ public final class Fleet implements Closeable {
   public void prepareShutdown() {
     if (localAgent != null) {
       localAgent.prepareShutdown();
-      heartbeats.probeMachines(machines.values().stream().filter(Machine::isLost).toList());
+      heartbeats.probeMachines(membership.listMembers().stream().filter(Machine::isLost).toList());
     }
   }
 
@@ -187,7 +298,11 @@ public final class Fleet implements Closeable {
 
   @Override
   public void close() throws IOException {
+    inventoryTimer.shutdownNow();
     heartbeats.stop();
+    if (localAgent == null) {
+      membership.closeClients();
+    }
     connections.close();
   }
 
@@ -195,7 +310,7 @@ public final class Fleet implements Closeable {
       FleetOptions options, Path dataDirectory, Consumer<String> log) throws IOException {
     LocalAgent agent = LocalAgent.start(dataDirectory, options.localConfigurationFile());
     return new Fleet(
-        Map.of(agent.getEndpoint(), agent.getClient()),
+        endpoint -> agent.getClient(),
         () -> {
           boolean exited = !agent.isAlive();
           stopLocalAgent(agent, dataDirectory);
@@ -240,16 +355,12 @@ public final class Fleet implements Closeable {
       throws IOException {
     Credentials credentials = Credentials.load(options.credentialsDirectory());
     EventLoopGroup group = EventLoops.createGroup(EVENT_LOOP_THREADS, "coordinator");
-    Map<Endpoint, AgentClient> clients = new LinkedHashMap<>();
-    for (Endpoint agent : options.agents()) {
-      clients.put(agent, new AgentClient(agent, credentials, group));
-    }
-    Closeable connections =
-        () -> {
-          clients.values().forEach(AgentClient::close);
-          EventLoops.shutDownGroup(group);
-        };
-    return new Fleet(clients, connections, /* localAgent= */ null, options, log);
+    return new Fleet(
+        agent -> new AgentClient(agent, credentials, group),
+        () -> EventLoops.shutDownGroup(group),
+        /* localAgent= */ null,
+        options,
+        log);
   }
 
   private <T> Replies<T> callApis(
@@ -262,25 +373,25 @@ public final class Fleet implements Closeable {
   private void recordOutcome(Endpoint agent, boolean succeeded) {
     Machine machine = findMachine(agent);
     // With one machine, a backoff would send no trial elsewhere.
-    if (machine != null && machines.size() > 1) {
+    if (machine != null && membership.listMembers().size() > 1) {
       machine.recordOutcome(succeeded);
     }
   }
 
   /** After a resume, stored plans name the port that the previous local agent had. */
   private @Nullable Machine findMachine(Endpoint agent) {
-    return machines.get(localAgent == null ? agent : localAgent.getEndpoint());
+    return membership.findMember(localAgent == null ? agent : localAgent.getEndpoint());
   }
 
   private Machine getMachine(Endpoint agent) {
-    return Objects.requireNonNull(machines.get(agent));
+    return Objects.requireNonNull(membership.findMember(agent));
   }
 
-  private void surveyMachines(Consumer<String> log) {
+  private void surveyMachines() {
     Replies<MachineInfo> replies =
         callAgents(
-            machines.keySet(),
-            PREFLIGHT_TIMEOUT.plus(HANDSHAKE_ALLOWANCE.multipliedBy(machines.size())),
+            listAgents(),
+            PREFLIGHT_TIMEOUT.plus(HANDSHAKE_ALLOWANCE.multipliedBy(listAgents().size())),
             (agent, client) -> client.getApi().getMachine());
     if (replies.values().isEmpty()) {
       throw new UsageException("no agent is usable: " + replies.describeFailures("the preflight"));

@@ -1,13 +1,16 @@
 package org.lossmeter.coordinator.fleet;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.MachineInfo;
 
 /**
@@ -15,13 +18,13 @@ import org.lossmeter.control.MachineInfo;
  * a missing claim, which fences an older coordinator on machines that join late.
  */
 final class Heartbeats {
-  private static final long INTERVAL_SECONDS = 3;
+  static final long INTERVAL_SECONDS = 3;
   private static final long PROBE_TIMEOUT_SECONDS = 20;
 
   /** Longer than the failure detector waits: on a congested network, a late reply still counts. */
   private static final long REPLY_TIMEOUT_SECONDS = 60;
 
-  private final Collection<Machine> machines;
+  private final Membership membership;
   private final Reservations reservations;
   private final Consumer<String> log;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
@@ -34,8 +37,8 @@ final class Heartbeats {
   /** Empty before the start and after the stop. */
   private volatile String runId = "";
 
-  Heartbeats(Collection<Machine> machines, Reservations reservations, Consumer<String> log) {
-    this.machines = machines;
+  Heartbeats(Membership membership, Reservations reservations, Consumer<String> log) {
+    this.membership = membership;
     this.reservations = reservations;
     this.log = log;
   }
@@ -48,7 +51,7 @@ final class Heartbeats {
   /** Returns once the first heartbeat has completed on every machine that is not lost. */
   void start(String newRunId) {
     runId = newRunId;
-    probeMachines(machines.stream().filter(machine -> !machine.isLost()).toList());
+    probeMachines(membership.listMembers().stream().filter(machine -> !machine.isLost()).toList());
 
     timer.scheduleWithFixedDelay(
         () -> sendHeartbeats(), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
@@ -65,6 +68,17 @@ final class Heartbeats {
         .forEach(CompletableFuture::join);
   }
 
+  /** Asks an added agent to accept this run. */
+  CompletableFuture<Void> joinRun(AgentClient client) {
+    String currentRunId = runId;
+    return fenced || currentRunId.isEmpty()
+        ? CompletableFuture.failedFuture(new IOException("this run has ended"))
+        : client
+            .getApi()
+            .joinRun(generation.get(), currentRunId)
+            .orTimeout(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
   long getGeneration() {
     return generation.get();
   }
@@ -78,7 +92,7 @@ final class Heartbeats {
     timer.shutdownNow();
     if (!runId.isEmpty()) {
       runId = "";
-      machines.stream()
+      membership.listMembers().stream()
           .filter(machine -> !machine.isLost())
           .map(
               machine ->
@@ -98,14 +112,17 @@ final class Heartbeats {
   }
 
   private void sendHeartbeats() {
-    for (Machine machine : machines) {
-      sendHeartbeat(machine);
+    for (Machine machine : membership.listMembers()) {
+      if (!machine.isReleased()) {
+        sendHeartbeat(machine);
+      }
     }
   }
 
   /** Returns whether the agent answered. A failure counts as a missed heartbeat. */
   private CompletableFuture<Boolean> sendHeartbeat(Machine machine) {
-    if (machine.recordHeartbeatSent()) {
+    if (machine.recordHeartbeatSent()
+        && !(machine.isRemoved() && reservations.isIdle(machine.getEndpoint()))) {
       log.accept("Machine " + machine.getEndpoint() + " is lost; continuing without it.");
     }
     AgentApi api = machine.getClient().getApi();
@@ -113,6 +130,12 @@ final class Heartbeats {
         .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .thenCompose(
             info -> {
+              if (machine.isRemoved() && info.generation() != generation.get()) {
+                // The operator has given the machine to another run, or has reinstalled it.
+                machine.markReleased();
+                throw new CompletionException(
+                    new IOException(machine.getEndpoint() + " has left this run"));
+              }
               if (info.generation() > generation.get()) {
                 fenced = true;
               }

@@ -2,6 +2,7 @@ package org.lossmeter.coordinator.fleet;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,9 @@ final class Machine {
   private int remainingBackoff;
 
   private int lastBackoff = 1;
+
+  private volatile boolean removed;
+  private volatile boolean released;
 
   Machine(Endpoint endpoint, AgentClient client) {
     this.endpoint = endpoint;
@@ -68,7 +72,52 @@ final class Machine {
 
   /** Returns whether a trial may start here. */
   synchronized boolean isAvailable() {
-    return remainingBackoff == 0 && missedHeartbeats.get() <= 1;
+    return !removed && remainingBackoff == 0 && missedHeartbeats.get() <= 1;
+  }
+
+  /** Returns whether the machine is unavailable, but will within seconds be available or lost. */
+  synchronized boolean isUnsettled() {
+    return !removed && !isAvailable() && !isLost() && remainingBackoff <= 1;
+  }
+
+  /** Returns whether the inventory no longer lists the machine. */
+  boolean isRemoved() {
+    return removed;
+  }
+
+  /** Returns whether the machine is removed and lost for good. It may serve another run by now. */
+  boolean isReleased() {
+    return released;
+  }
+
+  void markRemoved() {
+    removed = true;
+  }
+
+  void markReleased() {
+    released = true;
+    markLost();
+  }
+
+  void markListed() {
+    removed = false;
+    released = false;
+  }
+
+  /** Returns empty during the short wait after a single failed request. */
+  synchronized Optional<MachineStatus> findFailure() {
+    if (missedHeartbeats.get() > 1) {
+      return Optional.of(
+          new MachineStatus(
+              endpoint, MachineStatus.State.UNREACHABLE, "it does not answer heartbeats"));
+    }
+    return remainingBackoff > 1
+        ? Optional.of(
+            new MachineStatus(
+                endpoint,
+                MachineStatus.State.FAILING,
+                "its agent failed an operation, so it gets no trials for a while"))
+        : Optional.empty();
   }
 
   /**

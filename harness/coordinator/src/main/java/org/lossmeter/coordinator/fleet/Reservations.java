@@ -32,9 +32,9 @@ public final class Reservations {
   private final Map<Endpoint, Long> freeDiskBytes = new HashMap<>();
 
   private final Map<Endpoint, Double> peakUtilizations = new HashMap<>();
-  private final NetworkCapacity network;
+  private NetworkCapacity network;
 
-  Reservations(NetworkCapacity network) {
+  public Reservations(NetworkCapacity network) {
     this.network = network;
   }
 
@@ -52,7 +52,7 @@ public final class Reservations {
    * A busy machine's free disk space already reflects part of its reservations, so it only limits
    * what further trials may reserve.
    */
-  synchronized void updateCapacity(Endpoint agent, MachineInfo info) {
+  public synchronized void updateCapacity(Endpoint agent, MachineInfo info) {
     Resources measured = computeCapacity(info, network);
     MachineLoad machine =
         machines.getOrDefault(agent, new MachineLoad(agent, measured, Resources.NONE));
@@ -66,7 +66,17 @@ public final class Reservations {
             machine.withCapacity(measured.withDiskBytes(idleDiskBytes.getOrDefault(agent, 0L)))));
   }
 
-  synchronized List<MachineLoad> listMachines() {
+  /** Applies from each machine's next {@link #updateCapacity}. */
+  synchronized void setNetwork(NetworkCapacity newNetwork) {
+    network = newNetwork;
+  }
+
+  synchronized boolean isIdle(Endpoint agent) {
+    MachineLoad machine = machines.get(agent);
+    return machine == null || machine.isIdle();
+  }
+
+  public synchronized List<MachineLoad> listMachines() {
     return List.copyOf(machines.values());
   }
 

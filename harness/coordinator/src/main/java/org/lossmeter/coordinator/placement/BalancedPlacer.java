@@ -2,9 +2,7 @@ package org.lossmeter.coordinator.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.settings.Role;
 
@@ -27,6 +25,7 @@ final class BalancedPlacer {
 
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparingLong(Candidate::penalty)
+          .thenComparingInt(candidate -> candidate.machine.backoffCount())
           .thenComparingDouble(Candidate::weightedUtilization);
 
   /** The reservations of {@code machine} include {@code assignment}. */
@@ -47,15 +46,16 @@ final class BalancedPlacer {
    * failure domains than it would alone.
    */
   static Optional<List<Placement>> placeTrials(
-      List<TrialDemand> demands, List<MachineLoad> machines) {
+      List<IdealPlacement> ideals, List<MachineLoad> machines) {
     List<Trial> trials =
-        demands.stream()
+        ideals.stream()
+            .map(IdealPlacement::trial)
             .map(
                 demand ->
                     new Trial(
                         orderGroups(demand.groupProcesses(machines.size())),
                         demand.traffic(),
-                        new PlacementBuilder(demand.traffic())))
+                        new PlacementBuilder(demand)))
             .toList();
     List<MachineLoad> loads = new ArrayList<>(machines);
     double[] weightedUtilizations =
@@ -69,15 +69,10 @@ final class BalancedPlacer {
         }
       }
     }
-    Map<TrialDemand, Optional<IdealPlacement>> ideals = new HashMap<>();
     List<Placement> placements = new ArrayList<>();
     for (int index = 0; index < trials.size(); index++) {
       Placement placement = trials.get(index).placement.buildPlacement(/* undersized= */ false);
-      if (ideals
-          .computeIfAbsent(
-              demands.get(index), demand -> IdealPlacement.findPlacement(demand, machines))
-          .filter(ideal -> ideal.isMatchedBy(placement))
-          .isEmpty()) {
+      if (!ideals.get(index).isMatchedBy(placement)) {
         return Optional.empty();
       }
       placements.add(placement);
@@ -123,6 +118,9 @@ final class BalancedPlacer {
     Candidate best = null;
     for (int index = 0; index < loads.size(); index++) {
       MachineLoad machine = loads.get(index);
+      if (!trial.placement.mayAssign(machine.agent(), group)) {
+        continue;
+      }
       Assignment current = trial.placement.getAssignment(machine.agent());
       Assignment extended = current.addGroup(group, trial.traffic);
       Resources others = machine.reserved().minus(current.resources());

@@ -9,9 +9,10 @@ import org.lossmeter.settings.Role;
 /**
  * Assigns one trial's groups of processes to machines, greedily and in order.
  *
- * <p>Among the machines with the lowest failure-domain penalty, a group takes the fullest one that
- * stays within the target utilization, and otherwise the emptiest. A light campaign thus spreads
- * out, and a heavy one leaves whole machines free for its largest processes.
+ * <p>Among the machines with the lowest failure-domain penalty and then the fewest backoffs, a
+ * group takes the fullest one that stays within the target utilization, and otherwise the emptiest.
+ * A light campaign thus spreads out, and a heavy one leaves whole machines free for its largest
+ * processes.
  *
  * <p>A compact trial instead takes the emptiest machine, and its ledger nodes gather on machines
  * without workers and database nodes. Losing such a machine then costs no round.
@@ -32,10 +33,11 @@ final class BinPacker {
   }
 
   Optional<Placement> packTrial(TrialDemand trial) {
-    PlacementBuilder placement = new PlacementBuilder(trial.traffic());
+    PlacementBuilder placement = new PlacementBuilder(trial);
     for (List<ProcessDemand> group : trial.groupProcesses(machines.size())) {
       Comparator<Candidate> preference =
           Comparator.comparingLong(Candidate::penalty)
+              .thenComparingInt(candidate -> candidate.machine.backoffCount())
               .thenComparingDouble(
                   candidate ->
                       shouldFill(candidate, trial, group)
@@ -43,6 +45,9 @@ final class BinPacker {
                           : candidate.utilization);
       Candidate best = null;
       for (MachineLoad machine : machines) {
+        if (!placement.mayAssign(machine.agent(), group)) {
+          continue;
+        }
         Assignment current = placement.getAssignment(machine.agent());
         Assignment extended = current.addGroup(group, trial.traffic());
         MachineLoad loaded = machine.withReserved(machine.reserved().plus(extended.resources()));

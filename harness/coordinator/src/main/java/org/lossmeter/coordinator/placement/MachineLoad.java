@@ -8,13 +8,20 @@ import org.lossmeter.common.Endpoint;
  *
  * @param utilizationLimit the share of the cores and the network that several trials may reserve
  *     together; below 1 after attempts have degraded here
+ * @param backoffCount how often the machine was found slow since it last completed a trial
+ * @param slow whether the last of those backoffs still lasts
  */
 @RecordBuilder
 public record MachineLoad(
-    Endpoint agent, Resources capacity, Resources reserved, double utilizationLimit)
+    Endpoint agent,
+    Resources capacity,
+    Resources reserved,
+    double utilizationLimit,
+    int backoffCount,
+    boolean slow)
     implements MachineLoadBuilder.With {
   public MachineLoad(Endpoint agent, Resources capacity, Resources reserved) {
-    this(agent, capacity, reserved, 1);
+    this(agent, capacity, reserved, 1, 0, false);
   }
 
   public boolean isIdle() {

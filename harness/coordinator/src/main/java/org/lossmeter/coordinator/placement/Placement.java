@@ -29,16 +29,32 @@ public record Placement(
     return listAgents(role -> role == Role.DATABASE || role == Role.WORKER);
   }
 
+  public boolean hasSeparateLedgerNodes() {
+    return listAgents(role -> role == Role.LEDGER).size() >= traffic.ledgerCount();
+  }
+
   /** Returns this placement with its controller on {@code agent}. */
   public Placement moveController(Endpoint agent) {
+    return moveProcesses(process -> process.role() == Role.CONTROLLER, agent);
+  }
+
+  public ProcessDemand getProcess(String name) {
+    return processesByAgent.values().stream()
+        .flatMap(List::stream)
+        .filter(process -> process.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the placement has no process " + name));
+  }
+
+  /** Returns this placement with the processes that match {@code filter} on {@code agent}. */
+  public Placement moveProcesses(Predicate<ProcessDemand> filter, Endpoint agent) {
     Map<Endpoint, List<ProcessDemand>> moved = new LinkedHashMap<>();
     processesByAgent.forEach(
         (current, processes) -> {
           for (ProcessDemand process : processes) {
             moved
                 .computeIfAbsent(
-                    process.role() == Role.CONTROLLER ? agent : current,
-                    absent -> new ArrayList<>())
+                    filter.test(process) ? agent : current, absent -> new ArrayList<>())
                 .add(process);
           }
         });

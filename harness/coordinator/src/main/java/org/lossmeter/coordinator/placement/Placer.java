@@ -86,6 +86,30 @@ public final class Placer {
                         placement.processesByAgent().getOrDefault(agent, List.of()))));
   }
 
+  /**
+   * Chooses a machine with capacity for {@code process}, which {@code placement} has on a lost one.
+   * It is never one with another ledger node of the attempt.
+   */
+  public static Optional<Endpoint> chooseReplacementAgent(
+      Placement placement, ProcessDemand process, List<MachineLoad> machines) {
+    Map<Endpoint, List<ProcessDemand>> assigned = placement.processesByAgent();
+    List<Endpoint> ledgerAgents = placement.listAgents(role -> role == Role.LEDGER);
+    Resources required = placement.traffic().sumMachineResources(List.of(process));
+    return machines.stream()
+        .filter(machine -> !ledgerAgents.contains(machine.agent()))
+        .map(machine -> machine.withReserved(machine.reserved().plus(required)))
+        .filter(MachineLoad::hasEnoughMemoryAndDisk)
+        // A running attempt cannot wait for cores, so a full machine is better than none.
+        .min(
+            Comparator.<MachineLoad>comparingLong(
+                    machine ->
+                        FailureDomains.computePenalty(
+                            process.role(), assigned.getOrDefault(machine.agent(), List.of())))
+                .thenComparingInt(MachineLoad::backoffCount)
+                .thenComparingDouble(MachineLoad::computeUtilization))
+        .map(MachineLoad::agent);
+  }
+
   /** {@code meanUtilization} is the share of all machines that running and queued trials need. */
   private static List<Placement> packTrials(
       List<IdealPlacement> ideals, List<MachineLoad> machines, double meanUtilization) {
@@ -127,8 +151,7 @@ public final class Placer {
     if (ideals.stream().anyMatch(ideal -> ideal.trial().mode() == PlacementMode.COMPACT)) {
       return Optional.empty();
     }
-    return BalancedPlacer.placeTrials(
-        ideals.stream().map(IdealPlacement::trial).toList(), machines);
+    return BalancedPlacer.placeTrials(ideals, machines);
   }
 
   private static String describeShortage(TrialDemand trial, List<MachineLoad> machines) {

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
 
@@ -14,10 +16,23 @@ import org.lossmeter.settings.Role;
  *
  * @param processes in placement order: the most constrained first
  * @param mode {@link PlacementMode#AUTO} if the machines' sizes decide
+ * @param avoidedAgents machines that the trial does without, if its failure domains allow that
  */
-public record TrialDemand(List<ProcessDemand> processes, TrialTraffic traffic, PlacementMode mode) {
+public record TrialDemand(
+    List<ProcessDemand> processes,
+    TrialTraffic traffic,
+    PlacementMode mode,
+    Set<Endpoint> avoidedAgents) {
+  public TrialDemand(List<ProcessDemand> processes, TrialTraffic traffic, PlacementMode mode) {
+    this(processes, traffic, mode, Set.of());
+  }
+
+  public TrialDemand withAvoidedAgents(Set<Endpoint> agents) {
+    return new TrialDemand(processes, traffic, mode, Set.copyOf(agents));
+  }
+
   TrialDemand withMode(PlacementMode newMode) {
-    return new TrialDemand(processes, traffic, newMode);
+    return new TrialDemand(processes, traffic, newMode, avoidedAgents);
   }
 
   /** Returns the groups of processes that must share a machine, in placement order. */

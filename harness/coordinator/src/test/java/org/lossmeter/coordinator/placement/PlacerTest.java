@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,8 +42,7 @@ class PlacerTest {
     List<MachineLoad> machines = createMachines(997, 850);
 
     List<Placement> placements =
-        BalancedPlacer.placeTrials(Collections.nCopies(300, createTrial(330, 2, 200)), machines)
-            .orElseThrow();
+        balanceTrials(Collections.nCopies(300, createTrial(330, 2, 200)), machines).orElseThrow();
 
     assertThat(placements)
         .hasSize(300)
@@ -77,7 +77,7 @@ class PlacerTest {
     TrialDemand trial = createTrial(1200, 2, 600);
     List<MachineLoad> machines = createMachines(38, 1700);
 
-    assertThat(BalancedPlacer.placeTrials(Collections.nCopies(10, trial), machines)).isEmpty();
+    assertThat(balanceTrials(Collections.nCopies(10, trial), machines)).isEmpty();
   }
 
   @Test
@@ -195,5 +195,14 @@ class PlacerTest {
     for (int number = 1; number <= count; number++) {
       processes.add(new ProcessDemand(role, number, resources, primaryMillicores));
     }
+  }
+
+  private static Optional<List<Placement>> balanceTrials(
+      List<TrialDemand> trials, List<MachineLoad> machines) {
+    return BalancedPlacer.placeTrials(
+        trials.stream()
+            .map(trial -> IdealPlacement.findPlacement(trial, machines).orElseThrow())
+            .toList(),
+        machines);
   }
 }

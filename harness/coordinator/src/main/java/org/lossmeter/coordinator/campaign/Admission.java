@@ -1,0 +1,123 @@
+package org.lossmeter.coordinator.campaign;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.coordinator.fleet.Reservations;
+import org.lossmeter.coordinator.fleet.SlowMachines;
+import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.coordinator.placement.TrialDemand;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
+
+/**
+ * Decides which queued trials start, and where, and derives the machines' health from their
+ * attempts. Performs no I/O and reads no clock. Not thread-safe.
+ */
+final class Admission {
+  /** A trial that is degraded on yet more machines has settings that no machine sustains. */
+  private static final int MAX_BLAMING_ATTEMPTS = 2;
+
+  record Start(CampaignTrial trial, Placement placement) {}
+
+  /** The attempts that did not complete one trial. */
+  private static final class FailedAttempts {
+    final Set<Endpoint> avoidedAgents = new HashSet<>();
+    int degradedCount;
+  }
+
+  private final CampaignLimits limits;
+  private final Reservations reservations;
+  private final SlowMachines slowMachines;
+  private final TrialShapes shapes = new TrialShapes();
+  private final Map<String, FailedAttempts> failuresByTrialId = new HashMap<>();
+
+  Admission(CampaignLimits limits, Reservations reservations, SlowMachines slowMachines) {
+    this.limits = limits;
+    this.reservations = reservations;
+    this.slowMachines = slowMachines;
+  }
+
+  /** Leaves out trials that cannot finish before the deadline, and those over the limit. */
+  List<CampaignTrial> selectTrials(List<CampaignTrial> queued, int runningCount, Duration elapsed) {
+    return queued.stream()
+        .filter(
+            trial ->
+                limits.deadline() == null
+                    || !limits.exceedsDeadline(
+                        elapsed.plus(shapes.estimateShape(trial).duration())))
+        .limit(Math.max(0, limits.maxParallel() - runningCount))
+        .toList();
+  }
+
+  /**
+   * Trials start in order, so that small ones cannot starve a large one. Only a rerun is passed,
+   * because it may be waiting for another machine than the one that its last attempt left idle.
+   */
+  List<Start> placeTrials(List<CampaignTrial> trials, List<MachineLoad> machines) {
+    List<Start> starts = placePrefix(trials, machines);
+    List<CampaignTrial> waiting = trials.subList(starts.size(), trials.size());
+    if (!waiting.isEmpty() && isRerun(waiting.get(0))) {
+      List<MachineLoad> remaining = machines;
+      for (Start start : starts) {
+        remaining = start.placement.addReservations(remaining);
+      }
+      starts.addAll(
+          placePrefix(waiting.stream().filter(trial -> !isRerun(trial)).toList(), remaining));
+    }
+    return starts;
+  }
+
+  void recordCompletion(CampaignTrial trial, Placement placement, AttemptSummary summary) {
+    boolean degraded = isDegraded(trial, summary);
+    List<Endpoint> dataPathAgents = placement.listDataPathAgents();
+    reservations.recordHealth(placement, degraded);
+    if (!degraded && AttemptRules.completesTrial(summary, trial.expectation())) {
+      failuresByTrialId.remove(trial.id());
+      dataPathAgents.forEach(slowMachines::recordHealthyAttempt);
+      return;
+    }
+    FailedAttempts failures =
+        failuresByTrialId.computeIfAbsent(trial.id(), trialId -> new FailedAttempts());
+    // After a second failure, the cause may be on the ledger's machines, which many trials share.
+    failures.avoidedAgents.addAll(
+        failures.avoidedAgents.isEmpty() ? dataPathAgents : placement.processesByAgent().keySet());
+    if (degraded && ++failures.degradedCount <= MAX_BLAMING_ATTEMPTS) {
+      dataPathAgents.forEach(slowMachines::recordDegradedAttempt);
+    }
+  }
+
+  /** Returns whether the attempt shows the symptoms of slow or overloaded machines. */
+  private static boolean isDegraded(CampaignTrial trial, AttemptSummary summary) {
+    return TrialQueue.isDegradedBeforeFault(trial, summary)
+        || (summary.reasons().contains(Reason.UNDER_LOAD)
+            && (summary.evidence().rounds().planned() == 1 || !AttemptRules.isComplete(summary)));
+  }
+
+  private boolean isRerun(CampaignTrial trial) {
+    return failuresByTrialId.containsKey(trial.id());
+  }
+
+  private List<Start> placePrefix(List<CampaignTrial> trials, List<MachineLoad> machines) {
+    List<Start> starts = new ArrayList<>();
+    for (Placement placement :
+        Placer.placeTrials(trials.stream().map(this::estimateDemand).iterator(), machines)) {
+      starts.add(new Start(trials.get(starts.size()), placement));
+    }
+    return starts;
+  }
+
+  private TrialDemand estimateDemand(CampaignTrial trial) {
+    TrialDemand demand = shapes.estimateShape(trial).demand();
+    FailedAttempts failures = failuresByTrialId.get(trial.id());
+    return failures == null ? demand : demand.withAvoidedAgents(failures.avoidedAgents);
+  }
+}
