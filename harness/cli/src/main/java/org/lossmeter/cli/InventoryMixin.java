@@ -41,6 +41,10 @@ final class InventoryMixin {
     }
     Inventory inventory = InventoryLoader.load(inventoryFile);
     return new FleetOptions(
-        inventory.agents(), inventory.network(), inventoryFile, credentialsDirectory, localConfigurationFile);
+        inventory.agents(),
+        inventory.network(),
+        inventoryFile,
+        credentialsDirectory,
+        localConfigurationFile);
   }
 }

@@ -80,7 +80,7 @@ final class Admission {
     boolean degraded = isDegraded(trial, summary);
     List<Endpoint> dataPathAgents = placement.listDataPathAgents();
     reservations.recordHealth(placement, degraded);
-    if (!degraded && AttemptRules.completesTrial(summary, trial.expectation())) {
+    if (!degraded && AttemptRules.isComplete(summary)) {
       failuresByTrialId.remove(trial.id());
       dataPathAgents.forEach(slowMachines::recordHealthyAttempt);
       return;

@@ -19,7 +19,6 @@ import org.lossmeter.coordinator.fleet.SlowMachines;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.settings.Role;
@@ -31,9 +30,7 @@ class AdmissionTest {
   private static final AttemptSummary CLEAN = AttemptSummaries.createSummary(Verdict.ZERO_LOSS);
   private static final AttemptSummary DEGRADED =
       AttemptSummaries.createSummary(
-          Verdict.INCONCLUSIVE,
-          new AttemptEvidence(
-              false, 0, false, false, false, RoundTally.NONE, null, 0, null, 0, 0, null, false));
+          Verdict.INCONCLUSIVE, AttemptEvidence.NONE.withFaultBegan(false));
 
   private final List<CampaignTrial> trials =
       CampaignPlanTest.loadPlan(
