@@ -100,3 +100,14 @@ disconnects, 500 ms after it. Each ack in that time would have been a lost write
 
 An ack of an unidentified node after an exit is judged by its time again, as in 0.3.0. Judging it by the markers alone was rejected: a pooler can hold a statement from before the
 exit, and a withheld reply to the identity query would make an ordinary successor's ack suspect.
+
+## Where the samples are stored
+
+Inside the ledger's decisions, samples cut the most rounds of a trial with 1,000 workers from 143 to 22. Raising the 8 MiB limit would change the ledger's protocol, which sends all
+decisions in one message. Moving only values above some size would leave the limit at 437 rounds for 30 workers, and add a path that few trials take. So each round's report goes to the
+controller's stream, like its rows, and the decision names the entries. That costs one more ledger round trip twice per round, and the limits are those of 0.3.0 again.
+
+## A hook after a step on the primary
+
+A promotion during a hook counted as its `change` if it came sooner after the earlier step than `failover.detection_timeout`. An overstated timeout credited the tool's own failover to a hook
+that did nothing. No observation separates the two, so such a hook now needs `expect: promotion`, as the manual always said.

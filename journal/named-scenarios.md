@@ -51,7 +51,7 @@ are separate anyway, so that a change to one component leaves the others' draws,
 Stating a situation and varying its timing reached three failures that the random seeds had not:
 
 - A machine that pauses during a restore left a clean round unresolved. [Fixed](command-expiry.md).
-- A pause that outlasts the final read leaves the attempt unresolved. Open: `pause-outlasts-final-read`.
+- A pause that outlasts the final read leaves the attempt unresolved. Fixed: the read waits for the paused machine, and then gives the failover tool its deadline again. Excusing the attempt instead was rejected, because a rerun would then replace a round that may have lost writes.
 - A restart that served clients beside a successor which no poll reached for 2 s gave bounds of 17 to 17 for 92 lacked acks. Fixed: a silent node's promotion is dated from its last contact.
 
 **A wrong guess.** Two mutants seemed to be detected by the third scenario. It failed without them too. A mutation test therefore only counts beside a passing scenario.

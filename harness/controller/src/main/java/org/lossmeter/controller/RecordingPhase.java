@@ -1,5 +1,6 @@
 package org.lossmeter.controller;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.recording.observation.StepObservation;
 
 /**
  * Seals the ledger, reads the primary and stages the recording. The sealed outcomes are recorded
@@ -79,7 +81,40 @@ final class RecordingPhase {
         .replayStreams(seal)
         .thenAccept(
             outcomes -> sealedLoad = context.workers().addSealedWrites(load.totalLoad(), outcomes))
-        .thenCombine(finalRead.readPrimary(), (unused, read) -> read);
+        .thenCombine(
+            finalRead
+                .readPrimary()
+                .thenCompose(read -> repeatAfterPause(finalRead, read, lastRound)),
+            (unused, read) -> read);
+  }
+
+  /**
+   * A paused machine can hold up the failover for longer than the read waits. Once it is back, the
+   * failover tool gets its deadline again, unless that had passed before the pause.
+   */
+  private CompletableFuture<PrimaryRead.Result<FinalRead>> repeatAfterPause(
+      PrimaryRead<FinalRead> finalRead,
+      PrimaryRead.Result<FinalRead> read,
+      RoundObservation round) {
+    StepObservation first = round.findFirstInjection().orElse(null);
+    if (read.failure() == null || first == null || context.plan().settings().mayFailMachines()) {
+      return CompletableFuture.completedFuture(read);
+    }
+    Duration deadline = context.getFailoverSettings().deadline();
+    long dueMillis =
+        Objects.requireNonNullElseGet(round.effectsEndMillis(), context.clock()::getMillis)
+            + deadline.toMillis();
+    return context
+        .processWatch()
+        .awaitRepliesOrLosses()
+        .thenCompose(
+            unused ->
+                context.processWatch().hasOnlyPausedBetween(first.startMillis(), dueMillis)
+                    ? context
+                        .monitor()
+                        .waitUntil(deadline, () -> context.monitor().listPrimaries().size() == 1)
+                        .thenCompose(found -> finalRead.readPrimary())
+                    : CompletableFuture.completedFuture(read));
   }
 
   private CompletableFuture<String> storeFiles(

@@ -38,7 +38,7 @@ public record TrialContext(
       AttemptPlan plan, ControllerPorts ports, Consumer<Throwable> failureHandler) {
     Timers timers = new Timers(ports.scheduler(), failureHandler);
     LoadClock clock = new LoadClock(timers);
-    ControllerLog log = new ControllerLog(ports.ledger(), clock);
+    ControllerLog log = new ControllerLog(ports.ledger(), ports.recording(), clock);
     WorkerGroup workers = new WorkerGroup(plan, timers, clock, ports.workers());
     AgentGroup agents = new AgentGroup(plan, timers, ports.agents());
     return new TrialContext(

@@ -35,8 +35,10 @@ public record RoundSchedule(TrialSettings settings) {
   /** A worker is a peer of link steps, and has a checkpoint in each read. */
   private static final int DECISION_BYTES_PER_WORKER_STEP = 3;
 
-  /** Mostly its samples. */
-  private static final int DECISION_BYTES_PER_WORKER = 300;
+  private static final int DECISION_BYTES_PER_WORKER = 20;
+
+  /** A round has about 15 samples of each worker. */
+  private static final long CONTROLLER_BYTES_PER_WORKER_ROUND = 4096;
 
   /**
    * Spreads the rounds evenly from {@code fault.at} to the end of the load. {@code round} counts
@@ -79,10 +81,13 @@ public record RoundSchedule(TrialSettings settings) {
   }
 
   /**
-   * Returns the controller's live heap for the rounds' markers and reads, with one read per round.
+   * Returns the controller's live heap for the rounds' markers, samples and reads, with one read
+   * per round.
    */
   public long estimateControllerBytes() {
-    return CONTROLLER_BYTES_PER_CLIENT_ROUND * settings.load().clients() * settings.fault().count();
+    return (CONTROLLER_BYTES_PER_CLIENT_ROUND * settings.load().clients()
+            + CONTROLLER_BYTES_PER_WORKER_ROUND * settings.load().workers())
+        * settings.fault().count();
   }
 
   /** Returns how many writes the load probably issues at most. It does not depend on the seed. */

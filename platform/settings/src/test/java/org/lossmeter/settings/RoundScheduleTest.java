@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
 
 class RoundScheduleTest {
   @ParameterizedTest
@@ -30,12 +29,9 @@ class RoundScheduleTest {
     assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
   }
 
-  /**
-   * Rounds of eight steps took 6.1 KB each with 2 workers, and 31 bytes per further one. Samples
-   * add 230 bytes per worker.
-   */
+  /** Rounds of eight steps took 6.1 KB each with 2 workers, and 31 bytes per further one. */
   @ParameterizedTest
-  @CsvSource({"2, 6560, 520", "30, 13900, 437", "1000, 267000, 22"})
+  @CsvSource({"2, 6100, 520", "30, 7000, 520", "1000, 37000, 143"})
   void acceptedRoundsFitIntoTheLedger(
       int workerCount, long measuredRoundBytes, long expectedCount) {
     RoundSchedule schedule = createScheduleOfEightSteps(workerCount);
@@ -48,10 +44,7 @@ class RoundScheduleTest {
   void thousandWorkersFitIntoATrialOf120Rounds() {
     long maxCount = createScheduleOfEightSteps(1_000).estimateMaxCount();
 
-    KnownIssue.expectFailure(
-        "samples-limit-rounds",
-        "greater than or equal to: 120",
-        () -> assertThat(maxCount).isGreaterThanOrEqualTo(120));
+    assertThat(maxCount).isGreaterThanOrEqualTo(120);
   }
 
   private static RoundSchedule createScheduleOfEightSteps(int workerCount) {

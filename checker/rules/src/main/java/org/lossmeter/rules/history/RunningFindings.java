@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Recording;
@@ -19,7 +20,8 @@ import org.lossmeter.rules.trial.RoundWindow;
  * The checker's result on the segments of a running attempt. A new segment costs the same in every
  * round, because only its round and the previous one are judged. The restore between the two makes
  * every node reply, so no later observation concerns an earlier round. Each read accounts for the
- * older rows by their count. Not thread-safe.
+ * older rows by their count. Only if one of those returns or is duplicated are all rounds judged
+ * again. Not thread-safe.
  */
 public final class RunningFindings {
   private final List<SegmentId> judgedIds = new ArrayList<>();
@@ -78,10 +80,22 @@ public final class RunningFindings {
         window.listFindings().stream()
             .map(round -> round.withNumber(round.number() + offset))
             .filter(round -> round.number() >= firstJudged)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (window.hasOlderRow()) {
+      findings.addAll(listOlderChanges(segments, number, firstJudged));
+    }
     findingsByRound.tailMap(firstJudged).clear();
     findings.forEach(round -> findingsByRound.put(round.number(), round.omitLostWrites()));
     return findings;
+  }
+
+  /** An anomaly belongs to the round of its write, however much later a read shows it. */
+  private List<RoundFindings> listOlderChanges(SegmentSource segments, int number, int endNumber) {
+    return new RoundWindow(SegmentJoin.joinRounds(segments, 1, number), 0)
+        .listFindings().stream()
+            .filter(round -> round.number() < endNumber)
+            .filter(round -> !round.omitLostWrites().equals(findingsByRound.get(round.number())))
+            .toList();
   }
 
   /**

@@ -24,7 +24,7 @@ record HookRules(StepRules rules, StepObservation hook) {
         || hasChangedProcess(target)
         || hasChangedRole(target)
         || hasDeposed(target)
-        || hasPromotedBeforeDetection(target);
+        || hasPromotedAsTool(target);
   }
 
   /** Counts the promotions of any node, for a step that is expected to cause one. */
@@ -105,17 +105,13 @@ record HookRules(StepRules rules, StepObservation hook) {
         .anyMatch(process -> rules.facts().isPrimary(hook, process));
   }
 
-  /** The target gained or lost the primary's role before any other tool could have reacted. */
-  private boolean hasPromotedBeforeDetection(String target) {
-    long detectionMillis = rules.facts().detectionMillis();
-    return streamPromotionsAsTool()
-        .filter(
-            promotion -> promotion.node().equals(target) || rules.facts().isPrimary(hook, target))
-        .anyMatch(
-            promotion ->
-                streamEarlierCauses()
-                    .filter(this::mayDeposePrimary)
-                    .allMatch(cause -> promotion.millis() - cause.startMillis() < detectionMillis));
+  /** The target gained or lost the primary's role, and no other tool had a reason to cause that. */
+  private boolean hasPromotedAsTool(String target) {
+    return streamEarlierCauses().noneMatch(this::mayDeposePrimary)
+        && streamPromotionsAsTool()
+            .anyMatch(
+                promotion ->
+                    promotion.node().equals(target) || rules.facts().isPrimary(hook, target));
   }
 
   /** Returns the promotions that the hook may have made itself, as the user's failover tool. */

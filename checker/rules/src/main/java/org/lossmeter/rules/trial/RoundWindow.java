@@ -15,6 +15,7 @@ public final class RoundWindow {
   private final List<RoundFindings> findings;
   private final List<IdentitySet> absentByRound;
   private final List<IdentitySet> sentByRound;
+  private final boolean olderRowReturned;
 
   /**
    * {@code presentAckCount} acks were present at the end of the first round of {@code recording},
@@ -28,12 +29,24 @@ public final class RoundWindow {
     IdentitySet present = classes.getIdentities(WriteClass.PRESENT);
     absentByRound = rounds.splitByRound(acks.subtract(present));
     sentByRound = rounds.splitBySendingRound(acks);
+    olderRowReturned =
+        rounds.reads.stream()
+            .filter(read -> read.round() > 2)
+            .map(read -> read.rows().state().valid().union(read.rows().findDuplicates()))
+            .anyMatch(rows -> !rounds.splitBySendingRound(rows).get(0).isEmpty());
     long olderAckCount = Math.max(0, presentAckCount - countSentAcks(1));
     findings = Reconciler.listRoundFindings(rounds, classes, olderAckCount);
   }
 
   public List<RoundFindings> listFindings() {
     return findings;
+  }
+
+  /**
+   * Returns whether a read after round 2 has a new or duplicate row of round 1 or an earlier one.
+   */
+  public boolean hasOlderRow() {
+    return olderRowReturned;
   }
 
   /** Returns the acks that round {@code number} is the first to lack. */

@@ -9,16 +9,10 @@ import org.lossmeter.recording.observation.StepObservation;
  * The facts that hold for every step of a trial.
  *
  * @param externalManager whether the failover tool is the user's own, and so may be a hook
- * @param detectionMillis {@code failover.detection_timeout}, or 0 if it was not recorded
  */
-public record TrialFacts(
-    ProcessGraph topology, RoleHistory history, boolean externalManager, long detectionMillis) {
+public record TrialFacts(ProcessGraph topology, RoleHistory history, boolean externalManager) {
   public static TrialFacts of(TrialRecord trial, Observations observed, RoleHistory history) {
-    return new TrialFacts(
-        observed.topology(),
-        history,
-        trial.hasExternalManager(),
-        trial.findMillis("/failover/detection_timeout").orElse(0L));
+    return new TrialFacts(observed.topology(), history, trial.hasExternalManager());
   }
 
   /** Returns whether {@code node} was the last single primary when {@code step} began. */

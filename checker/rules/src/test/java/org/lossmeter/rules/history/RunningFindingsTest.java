@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
@@ -80,12 +79,13 @@ class RunningFindingsTest {
   void writeThatReturnsMuchLaterIsAnAnomalyOfItsRound() {
     addSegment(history.closeRound(2));
     addRounds(5, 0);
-    addSegment(history.closeRound(new IdentitySet(), SyntheticHistory.createRange(499, 500)));
+    List<RoundFindings> changed =
+        addSegment(history.closeRound(new IdentitySet(), SyntheticHistory.createRange(499, 500)));
 
     assertThat(segments.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
-    List<Reason> reasons = running.listFindings().get(0).reasons();
-    KnownIssue.expectFailure(
-        "late-anomaly-not-shown", "[ANOMALY]", () -> assertThat(reasons).contains(Reason.ANOMALY));
+    assertThat(running.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
+    assertThat(changed).extracting(RoundFindings::number).containsExactly(1, 6, 7);
+    assertThat(changed.get(0).lostWrites()).containsExactly(new IdentityRange(1, 499, 500));
   }
 
   @Test

@@ -131,11 +131,27 @@ class HookRulesTest {
     "3100, 2100, true",
     "3101, 2100, false",
     "3999, 9000, true",
-    "4000, 9000, false",
+    "4000, 9000, true",
     "2050, , false"
   })
-  void hookIsTheFailoverToolIfItPromotesBeforeItReturnsAndBeforeDetection(
+  void hookIsTheFailoverToolIfItPromotesBeforeItReturns(
       long promotionMillis, Long returnMillis, boolean expected) {
+    fixture.externalManager = true;
+    promoteReplica(promotionMillis);
+
+    StepObservation unrelated = createStep(Impact.EXIT, OTHER, 1_000, 1_000);
+    assertThat(
+            assessHook(createHook(Evidence.STATE_CHANGES, REPLICA, returnMillis), unrelated)
+                .effective())
+        .isEqualTo(expected);
+    assertThat(assessHook(createHook(Evidence.PROMOTIONS, REPLICA, returnMillis), KILL).effective())
+        .isEqualTo(expected);
+  }
+
+  /** A tool may react to the kill sooner than {@code failover.detection_timeout} states. */
+  @ParameterizedTest
+  @CsvSource({"3100, 2100", "3101, 2100", "3999, 9000", "4000, 9000", "2050, "})
+  void promotionAfterAKillIsNoChangeByTheHook(long promotionMillis, Long returnMillis) {
     fixture.externalManager = true;
     promoteReplica(promotionMillis);
 
@@ -145,7 +161,7 @@ class HookRulesTest {
                     target ->
                         assessHook(createHook(Evidence.STATE_CHANGES, target, returnMillis), KILL)
                             .effective()))
-        .containsExactly(expected, expected, false);
+        .containsOnly(false);
   }
 
   @Test

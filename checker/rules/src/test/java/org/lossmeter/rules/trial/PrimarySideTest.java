@@ -117,7 +117,7 @@ class PrimarySideTest {
                 RoleObservation.ofRole(0, "database-1", NodeRole.PRIMARY),
                 RoleObservation.ofRole(13_000, "database-2", NodeRole.PRIMARY)));
     return new RoundLoad(
-        new TrialFacts(topology, history, false, 0),
+        new TrialFacts(topology, history, false),
         RoundObservation.NONE.withSteps(List.of(SPLIT)).withSamples(built),
         new LoadTimeline(built),
         List.of(),

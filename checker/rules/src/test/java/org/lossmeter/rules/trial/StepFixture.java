@@ -65,7 +65,7 @@ final class StepFixture {
 
   /** The detection timeout is 3 s. */
   TrialFacts createFacts() {
-    return new TrialFacts(TOPOLOGY, new RoleHistory(roles), externalManager, 3_000);
+    return new TrialFacts(TOPOLOGY, new RoleHistory(roles), externalManager);
   }
 
   static StepObservation createStep(

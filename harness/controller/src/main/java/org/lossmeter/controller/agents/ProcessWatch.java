@@ -163,6 +163,19 @@ public final class ProcessWatch {
         || !moves.listPendingPolls().isEmpty();
   }
 
+  /**
+   * Returns whether an agent that the attempt needs was silent between the times, and none is lost.
+   */
+  public boolean hasOnlyPausedBetween(long startMillis, long endMillis) {
+    List<String> processes = agents.listNonLedgerProcesses();
+    return agents.listRequiredAgents().stream().noneMatch(contacts::isLost)
+        && listFaults().stream()
+            .filter(fault -> fault.kind() == UnplannedFault.Kind.AGENT_UNREACHABLE)
+            .anyMatch(
+                fault ->
+                    processes.contains(fault.process()) && fault.overlaps(startMillis, endMillis));
+  }
+
   public List<UnplannedFault> listFaults() {
     return Stream.of(savedFaults, unsavedFaults, moves.listFaults()).flatMap(List::stream).toList();
   }

@@ -26,7 +26,7 @@ public final class SampleCollector {
   /** Covers the samples that a worker was still extending at its previous reply. */
   private static final long OVERLAP_MILLIS = 1_000;
 
-  /** Keeps a round within one decision of the ledger. A longer one lacks its last samples. */
+  /** Limits the controller's memory for a round. A longer one lacks its last samples. */
   private static final int MAX_SAMPLE_COUNT = 60_000;
 
   private final TrialContext context;

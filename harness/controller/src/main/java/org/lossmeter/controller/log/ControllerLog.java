@@ -1,14 +1,22 @@
 package org.lossmeter.controller.log;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.ledger.LedgerSession;
 
@@ -23,15 +31,27 @@ public final class ControllerLog {
   /** Covers one round and the end of the attempt. */
   private static final int RESERVED_BYTES = 1 << 20;
 
+  /** How many large values a successor loads at once. */
+  private static final int LOAD_CONCURRENCY = 16;
+
   private final LedgerPort ledger;
+  private final RecordingPort recording;
   private final LoadClock clock;
   private final Map<String, Entry> recovered = new TreeMap<>();
+
+  /** The recovered {@link LargeValue}s, which stay compressed until they are needed. */
+  private final Map<StoredRows, byte[]> recoveredValues = new HashMap<>();
+
   private long totalBytes;
 
-  /** {@code millis} is the time of the proposal, which no time inside {@code value} exceeds. */
-  record Entry(long millis, JsonNode value) {}
+  /**
+   * Has either {@code value}, or the {@code location} of a {@link LargeValue}. {@code millis} is
+   * the time of the proposal, which no time inside the value exceeds.
+   */
+  record Entry(long millis, @Nullable JsonNode value, @Nullable StoredRows location) {}
 
-  public ControllerLog(LedgerPort ledger, LoadClock clock) {
+  public ControllerLog(LedgerPort ledger, RecordingPort recording, LoadClock clock) {
+    this.recording = recording;
     this.ledger = ledger;
     this.clock = clock;
   }
@@ -48,7 +68,28 @@ public final class ControllerLog {
                       if (name.startsWith(KEY_PREFIX)) {
                         recovered.put(name.substring(KEY_PREFIX.length()), decodeEntry(bytes));
                       }
-                    }));
+                    }))
+        .thenCompose(unused -> loadLargeValues());
+  }
+
+  private CompletableFuture<Void> loadLargeValues() {
+    List<StoredRows> locations =
+        recovered.values().stream().map(Entry::location).filter(Objects::nonNull).toList();
+    return Futures.awaitAll(
+        IntStream.range(0, LOAD_CONCURRENCY)
+            .mapToObj(
+                first ->
+                    Futures.runInOrder(
+                        IntStream.iterate(
+                                first,
+                                index -> index < locations.size(),
+                                index -> index + LOAD_CONCURRENCY)
+                            .mapToObj(locations::get)
+                            .toList(),
+                        location ->
+                            recording
+                                .loadBytes(location)
+                                .thenAccept(bytes -> recoveredValues.put(location, bytes)))));
   }
 
   /** Returns the time of the predecessors' last entry, or 0. */
@@ -63,17 +104,42 @@ public final class ControllerLog {
 
   /** Returns the value that an earlier controller decided for {@code key}. */
   public <T> Optional<T> findRecovered(LogKey<T> key) {
-    return Optional.ofNullable(recovered.get(key.name())).map(entry -> decodeValue(entry, key));
+    return Optional.ofNullable(recovered.get(key.name()))
+        .map(
+            entry ->
+                entry.location() == null
+                    ? decodeValue(entry, key)
+                    : decodeJson(
+                        Objects.requireNonNull(recoveredValues.get(entry.location())), key.type()));
   }
 
   /** The result differs from {@code proposal} if an earlier proposal won. */
   public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
-    Entry entry = new Entry(clock.getMillis(), Json.getMapper().valueToTree(proposal));
-    byte[] encoded = DecisionCompression.compressValue(Json.toBytes(entry));
+    long millis = clock.getMillis();
+    if (!(proposal instanceof LargeValue)) {
+      return decideEntry(key, new Entry(millis, Json.getMapper().valueToTree(proposal), null))
+          .thenApply(entry -> decodeValue(entry, key));
+    }
+    byte[] encoded = encodeJson(proposal);
+    return recording
+        .storeBytes(encoded)
+        .thenCompose(
+            location ->
+                decideEntry(key, new Entry(millis, null, location))
+                    .thenCompose(
+                        entry ->
+                            location.equals(entry.location())
+                                ? CompletableFuture.completedFuture(encoded)
+                                : recording.loadBytes(Objects.requireNonNull(entry.location()))))
+        .thenApply(bytes -> decodeJson(bytes, key.type()));
+  }
+
+  private CompletableFuture<Entry> decideEntry(LogKey<?> key, Entry entry) {
+    byte[] encoded = encodeJson(entry);
     totalBytes += encoded.length;
     return ledger
         .decideValue(KEY_PREFIX + key.name(), encoded)
-        .thenApply(bytes -> decodeValue(decodeEntry(bytes), key));
+        .thenApply(ControllerLog::decodeEntry);
   }
 
   /**
@@ -91,7 +157,15 @@ public final class ControllerLog {
   }
 
   private static Entry decodeEntry(byte[] bytes) {
-    return Json.fromBytes(DecisionCompression.decompressValue(bytes), Entry.class);
+    return decodeJson(bytes, Entry.class);
+  }
+
+  private static byte[] encodeJson(Object value) {
+    return DecisionCompression.compressValue(Json.toBytes(value));
+  }
+
+  private static <T> T decodeJson(byte[] bytes, Class<T> type) {
+    return Json.fromBytes(DecisionCompression.decompressValue(bytes), type);
   }
 
   private static <T> T decodeValue(Entry entry, LogKey<T> key) {

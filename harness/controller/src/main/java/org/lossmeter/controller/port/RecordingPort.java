@@ -38,6 +38,12 @@ public interface RecordingPort {
   /** Loads the rows that any controller stored. */
   CompletableFuture<ReadRows> loadRows(StoredRows stored);
 
+  /** Completes once the ledger has committed {@code bytes}. It must precede the seal. */
+  CompletableFuture<StoredRows> storeBytes(byte[] bytes);
+
+  /** Loads the bytes that any controller stored. */
+  CompletableFuture<byte[]> loadBytes(StoredRows stored);
+
   /** Replays the workers' streams through {@code checkpoints}, and those of dead workers. */
   CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints);
 

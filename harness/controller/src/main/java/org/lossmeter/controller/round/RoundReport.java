@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
+import org.lossmeter.controller.log.LargeValue;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -22,7 +23,8 @@ public record RoundReport(
     RoundObservation observation,
     boolean degraded,
     List<UnplannedFault> unplannedFaults,
-    List<RoundRead> reads) {
+    List<RoundRead> reads)
+    implements LargeValue {
   /** A round that has not begun. */
   static final RoundReport NONE =
       new RoundReport(RoundObservation.NONE, false, List.of(), List.of());

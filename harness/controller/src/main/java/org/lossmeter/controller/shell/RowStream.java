@@ -24,7 +24,8 @@ import org.lossmeter.recording.RowScan;
 import org.lossmeter.settings.AttemptPlan;
 
 /**
- * The ledger stream in which one controller stores the rows of its reads under load. Thread-safe.
+ * The ledger stream in which one controller stores the rows of its reads under load, and the large
+ * values of its log. Thread-safe.
  */
 final class RowStream implements LedgerWriter.Listener {
   /** Precedes the controller's ID in the stream's name. */
@@ -82,7 +83,10 @@ final class RowStream implements LedgerWriter.Listener {
       rows.log().writeTo(output);
       RowScan.of(rows.missing()).writeTo(output);
     }
-    byte[] bytes = buffer.toByteArray();
+    return appendBytes(buffer.toByteArray());
+  }
+
+  CompletableFuture<StoredRows> appendBytes(byte[] bytes) {
     CompletableFuture<StoredRows> result = new CompletableFuture<>();
     loop.execute(
         () -> {

@@ -138,6 +138,16 @@ final class StoredRecording implements RecordingPort {
   }
 
   @Override
+  public CompletableFuture<StoredRows> storeBytes(byte[] bytes) {
+    return rowStream.appendBytes(bytes);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> loadBytes(StoredRows stored) {
+    return BlockingTasks.callAsync(() -> RowStream.fetchRows(ledger, stored));
+  }
+
+  @Override
   public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
     StreamFollower follower = streamFollower;
     return BlockingTasks.callAsync(() -> follower.replayThrough(checkpoints));

@@ -78,6 +78,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   final List<ReadRequest> readRequests = new ArrayList<>();
   final FakeRows rows;
   final List<ReadRows> storedRows = new ArrayList<>();
+  private final List<byte[]> storedBytes = new ArrayList<>();
   Map<String, StoredRows> stagedReads = Map.of();
   final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   List<Event> stagedEvents = List.of();
@@ -299,6 +300,18 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   @Override
   public CompletableFuture<ReadRows> loadRows(StoredRows stored) {
     return CompletableFuture.completedFuture(storedRows.get((int) stored.firstIndex()));
+  }
+
+  @Override
+  public CompletableFuture<StoredRows> storeBytes(byte[] bytes) {
+    storedBytes.add(bytes);
+    StoredRows stored = new StoredRows("values", storedBytes.size() - 1, storedBytes.size());
+    return CompletableFuture.completedFuture(stored);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> loadBytes(StoredRows stored) {
+    return CompletableFuture.completedFuture(storedBytes.get((int) stored.firstIndex()));
   }
 
   @Override

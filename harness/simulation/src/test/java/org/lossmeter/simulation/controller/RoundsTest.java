@@ -318,9 +318,8 @@ class RoundsTest {
 
     assertThat(longTrial.getObservations().rounds()).hasSize(120);
     assertThat(countDecisionBytes(longTrial)).isLessThan(11 * countDecisionBytes(shortTrial));
-    // RoundSchedule leaves half of its estimate for three nodes and one step to the workers, and
-    // counts 300 bytes for each.
-    assertThat(countDecisionBytes(longTrial)).isLessThan(120 * ((3 * 1_500 + 1_200) / 2 + 300));
+    // RoundSchedule leaves half of its estimate for three nodes and one step to the workers.
+    assertThat(countDecisionBytes(longTrial)).isLessThan(120 * (3 * 1_500 + 1_200) / 2);
   }
 
   @Test

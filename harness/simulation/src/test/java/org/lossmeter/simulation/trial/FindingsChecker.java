@@ -65,19 +65,10 @@ final class FindingsChecker {
     }
   }
 
-  /** A lost write that returns is an anomaly of its round, which the window may have left. */
   private static List<?> listVerdictInputs(List<RoundFindings> findings) {
     return findings.stream()
         .map(
-            round ->
-                List.of(
-                    round.number(),
-                    round.finished(),
-                    round.lossBounds(),
-                    round.reasons().stream()
-                        .filter(
-                            reason -> reason != Reason.ANOMALY || round.lossBounds().lower() == 0)
-                        .toList()))
+            round -> List.of(round.number(), round.finished(), round.lossBounds(), round.reasons()))
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package org.lossmeter.simulation.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.DISK_FULL;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.REFUSING;
@@ -14,7 +13,6 @@ import static org.lossmeter.simulation.trial.MachineFailure.Kind.STOPPED_PROCESS
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -100,21 +98,11 @@ class MachineScenarioTest {
 
   @Test
   void silentMachineOfTheManagerDuringTheLastFailoverLeavesNoUnresolvedRound() {
-    NamedScenario scenario =
-        NamedScenario.createSafePreset("kill-9", 1)
-            .addMachineFailure(SILENT, "failover-manager", 1, Stage.STEP, 0, 55_000);
-
-    Throwable violation =
-        catchThrowable(
-            () ->
-                scenario.runUntilReached(
-                    "the final read found no primary",
-                    run -> run.getResult().verdict() == Verdict.INVALID));
-
-    KnownIssue.expectFailure(
-        "pause-outlasts-final-read",
-        "LOST_MACHINE_COSTS_ONLY_A_RERUN",
-        () -> assertThat(violation).isNull());
+    NamedScenario.createSafePreset("kill-9", 1)
+        .addMachineFailure(SILENT, "failover-manager", 1, Stage.STEP, 0, 55_000)
+        .runUntilReached(
+            "no primary was elected before the final read",
+            run -> run.streamElectionMillis().noneMatch(millis -> millis < 55_000));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.trial;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.lossmeter.common.Json;
 import org.lossmeter.controller.port.LedgerPort;
+import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.recording.Marker;
@@ -22,6 +25,8 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /** A ledger whose nodes act as one process. The ledger simulation checks the protocol behind it. */
 public final class SimulatedLedger implements LedgerPort, Host {
+  private final List<byte[]> storedBytes = new ArrayList<>();
+
   /** The host whose links carry the ledger's traffic. */
   static final String HOST = "ledger-1";
 
@@ -136,9 +141,26 @@ public final class SimulatedLedger implements LedgerPort, Host {
     }
   }
 
+  StoredRows storeBytes(byte[] bytes) {
+    storedBytes.add(bytes);
+    return new StoredRows("values", storedBytes.size() - 1, storedBytes.size());
+  }
+
+  byte[] loadBytes(StoredRows stored) {
+    return storedBytes.get((int) stored.firstIndex());
+  }
+
+  private byte[] resolveLargeValue(byte[] entry) {
+    JsonNode index = Json.fromBytes(entry, JsonNode.class).at("/location/first_index");
+    return index.isNumber()
+        ? DecisionCompression.decompressValue(storedBytes.get(index.asInt()))
+        : entry;
+  }
+
   boolean hasDecidedRead(String name) {
     return decisions.values().stream()
         .map(DecisionCompression::decompressValue)
+        .map(this::resolveLargeValue)
         .anyMatch(value -> new String(value, StandardCharsets.UTF_8).contains('"' + name + '"'));
   }
 

@@ -112,6 +112,16 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   }
 
   @Override
+  public CompletableFuture<StoredRows> storeBytes(byte[] bytes) {
+    return callLedger(() -> environment.ledger().storeBytes(bytes));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> loadBytes(StoredRows stored) {
+    return callLedger(() -> environment.ledger().loadBytes(stored));
+  }
+
+  @Override
   public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
     return callLedger(() -> this);
   }

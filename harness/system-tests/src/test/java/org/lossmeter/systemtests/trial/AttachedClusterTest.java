@@ -24,7 +24,7 @@ class AttachedClusterTest {
   private static final String KILL_STEP =
       "{name: fault, action: external, hook: kill, target: primary}";
   private static final String PROMOTE_STEP =
-      "{action: external, hook: promote, target: database-2}";
+      "{action: external, hook: promote, target: database-2, expect: promotion}";
 
   @TempDir Path directory;
   private RedisDeployment deployment;
