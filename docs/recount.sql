@@ -33,7 +33,9 @@ markers AS (
   SELECT client_id, name, range_start FROM packed_ranges WHERE source = 'marker'
 ),
 trial AS (
-  SELECT content, (content ->> '$.settings.load.clients')::INTEGER AS slots FROM read_text('trial.json')
+  SELECT content, (content ->> '$.settings.load.clients')::INTEGER
+                  + coalesce((content ->> '$.settings.load.application_clients')::INTEGER, 0) AS slots
+  FROM read_text('trial.json')
 ),
 clients AS (
   SELECT client_id, client_id % (SELECT slots FROM trial) AS slot, max(last_sequence) AS last_sequence

@@ -1,5 +1,10 @@
 package org.lossmeter.adapters.mysql;
 
+import org.lossmeter.adapters.sql.ApplicationSql;
+import org.lossmeter.recording.ClientSlots;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.ApplicationRows;
+import org.lossmeter.settings.LoadSettings;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -40,6 +45,7 @@ final class ReplicaRewind implements AutoCloseable {
   private final String node;
   private final String primary;
   private final Workload workload;
+ private final @Nullable ApplicationSql application;
 
   ReplicaRewind(RestoreRequest request, MysqlClusterAdmin admin, Flavor flavor) {
     this.request = request;
@@ -52,22 +58,28 @@ final class ReplicaRewind implements AutoCloseable {
     node = request.node().name();
     primary = request.primary();
     workload = Workload.of(index.attemptId(), request.node().plan().settings().load());
-  }
+ application = ApplicationSql.find(request.context()).orElse(null); }
 
   /**
    * {@code damaged} is true if a wipe step changed the files, so that the log cannot be trusted.
    */
   void rewindReplica(boolean damaged) throws IOException {
+    if (!alignReplica(damaged, /* mustSkip= */ damaged)) {
+      alignReplica(damaged, /* mustSkip= */ true);
+    }
+  }
+
+  /** Returns false if the application's tables still need a copy, which only a skip makes. */
+  private boolean alignReplica(boolean damaged, boolean mustSkip) throws IOException {
     BinlogCursor cursor = BinlogCursor.parseText(damaged ? RowReader.NO_CURSOR : request.cursor());
     IdentitySet reported = damaged ? new IdentitySet() : checkLoggedRows(cursor);
     long term = admin.getStatus(primary).term();
-    boolean skipping = damaged || !canContinue(term);
+    boolean skipping = mustSkip || !canContinue(term);
     if (!skipping) {
       reportTornAccounts();
     } else {
       request.reportObservation(Kind.REWOUND, 0, "its GTIDs were reset to those of " + primary);
-      skipToPrimary();
-      admin.repoint(node, term, primary);
+      skipToPrimary(term);
     }
     Optional<IdentitySet> newDifferences = findDifferences(cursor.rows());
     IdentitySet differences =
@@ -102,6 +114,23 @@ final class ReplicaRewind implements AutoCloseable {
       String restoredRows = index.takeCursor(node, cursor.rows());
       pool.runUpdate(node, TIMEOUT, session -> NodeControl.storeRestoreEnd(session, restoredRows));
     }
+    return skipping || application == null || (differences.isEmpty() && hasApplicationRows(application));
+  }
+
+  /** Compares the rows of the application's {@code read} as {@link #findDifferences} does. */
+  private boolean hasApplicationRows(ApplicationSql sql) throws IOException {
+    IdentitySet earlier = readApplicationRows(sql, primary);
+    awaitApplier(awaitCommits(primary));
+    IdentitySet own = readApplicationRows(sql, node);
+    awaitCommits(primary);
+    return earlier.subtract(own).isEmpty() && own.subtract(readApplicationRows(sql, primary)).isEmpty();
+  }
+
+  private IdentitySet readApplicationRows(ApplicationSql sql, String server) throws IOException {
+    LoadSettings load = request.node().plan().settings().load();
+    ApplicationRows rows = new ApplicationRows(new ClientSlots(load.clients(), load.applicationClients()));
+    sql.readIdentities(index.connector(), server, rows::addRow);
+    return rows.finishWith(RowScan.empty()).valid();
   }
 
   static boolean hasWipeStep(TrialSettings settings) {
@@ -231,7 +260,35 @@ final class ReplicaRewind implements AutoCloseable {
         });
   }
 
-  private void skipToPrimary() throws IOException {
+  /**
+   * The copy of the application's tables waits for the primary's commits, which may wait for this
+   * node. So the node first becomes a replica that confirms them, and applies none.
+   */
+  private void skipToPrimary(long term) throws IOException {
+    resetGtids(
+        session -> {
+          // Read after the applier has stopped, these GTIDs include all that it applied.
+          GtidPosition applied = flavor.queryApplied(session);
+          return pool.runQuery(primary, TIMEOUT, source -> flavor.queryRewindGtids(source, applied));
+        },
+        /* applyStalled= */ application != null);
+    admin.repoint(node, term, primary);
+    if (application != null) {
+      // A rebuilt node also lacks the application's views and procedures.
+      pool.runUpdate(node, TIMEOUT, session -> {
+        session.executeStatement("SET SESSION sql_log_bin = 0");
+        application.runSetup(session);
+      });
+      String gtids =
+          new UserTableCopier(index.connector(), index.attemptId(), primary, node)
+              .copyTables(source -> flavor.queryRewindGtids(source, flavor.queryApplied(source)));
+      resetGtids(session -> gtids, /* applyStalled= */ false);
+      admin.repoint(node, term, primary);
+    }
+  }
+
+  /** {@code gtidQuery} runs on the node, once its applier has stopped. */
+  private void resetGtids(SqlSessionPool.Query<String> gtidQuery, boolean applyStalled) throws IOException {
     admin.changeReplication(
         node,
         session -> {
@@ -239,13 +296,9 @@ final class ReplicaRewind implements AutoCloseable {
           NodeControl.storeRestoreStart(session);
           server.stopReceiver();
           server.resetReplication(TIMEOUT);
-          // Read after the applier has stopped, these GTIDs include all that it applied.
-          GtidPosition applied = flavor.queryApplied(session);
-          flavor.resetBinaryLog(
-              session,
-              pool.runQuery(primary, TIMEOUT, source -> flavor.queryRewindGtids(source, applied)));
+          flavor.resetBinaryLog(session, gtidQuery.runQuery(session));
           // An interrupted restore may have left a stall.
-          NodeControl.storeApplyStalled(session, false);
+          NodeControl.storeApplyStalled(session, applyStalled);
           if (workload.hasDerivedState()) {
             // The applier needs every row that it will update.
             storeDerivedState(session, new IdentitySet());

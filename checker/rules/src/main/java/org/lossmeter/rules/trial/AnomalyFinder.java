@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.ClientSlots;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,12 @@ public final class AnomalyFinder {
     IdentitySet anyState = recording.unionRows(rows -> rows.state().valid());
     IdentitySet anyRow = anyState.union(recording.unionRows(rows -> rows.log().valid()));
     identities.put(Kind.LOG_ONLY, findLogOnly(recording, classes));
+    // An application's writes are not read from the log, and it may store one twice.
+    ClientSlots slots = ClientSlots.of(recording.trial().settings());
     if (recording.trial().hasCompleteLog()) {
-      identities.put(Kind.STATE_ONLY, recording.state().valid().subtract(recording.log().valid()));
+      identities.put(Kind.STATE_ONLY, slots.selectProbeWrites(recording.state().valid().subtract(recording.log().valid())));
     }
-    identities.put(Kind.DUPLICATE, recording.unionRows(ReadRows::findDuplicates));
+    identities.put(Kind.DUPLICATE, slots.selectProbeWrites(recording.unionRows(ReadRows::findDuplicates)));
     identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));
     identities.put(
         Kind.REJECTED_PRESENT, anyState.intersect(classes.getIdentities(Outcome.REJECTED)));

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.ClientSlots;
 import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.recording.IdentitySet;
@@ -12,7 +13,7 @@ public final class Cuts {
 
   /**
    * Returns the cut of the read whose markers by client ID are {@code markers}; empty unless each
-   * of the {@code slotCount} slots of {@code load.clients} has one. A slot's client is replaced,
+   * of the {@code slotCount} {@link ClientSlots} has one. A slot's client is replaced,
    * after its death, by one whose ID is higher by a multiple of {@code slotCount}.
    */
   public static Optional<IdentitySet> findCut(Map<Integer, Marker> markers, int slotCount) {

@@ -212,12 +212,13 @@ final class PrimaryRules {
    * too. The acks that are not in it are already counted as absent.
    */
   private boolean isProvenByOwnWrites(RoleObservation promotion) {
+    IdentitySet possibleAcks = acks.findPossibleAcks(promotion);
     return hasRecordInLinearLog(acks.findOwnAcks(promotion))
-        || isInLinearLog(acks.findPossibleAcks(promotion));
+        || (round.getSlots().selectApplicationWrites(possibleAcks).isEmpty() && isInLinearLog(possibleAcks));
   }
 
-  private boolean hasRecordInLinearLog(IdentitySet writes) {
-    return hasLinearLog() && !writes.subtract(absent).isEmpty();
+  /** An application may have retried its write, whose record may then be another primary's. */
+  private boolean hasRecordInLinearLog(IdentitySet writes) { return hasLinearLog() && !round.getSlots().selectProbeWrites(writes).subtract(absent).isEmpty();
   }
 
   /** Returns whether the primary of any of {@code writes} is proven, whichever it sent. */

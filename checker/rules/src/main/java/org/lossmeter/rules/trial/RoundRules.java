@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.ClientSlots;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       timing.checkImmediateRestart(rounds.recording.trial().settings(), reasons);
       checkAgentPauses(first.startMillis(), reasons);
       load.checkAcks(first);
+ ApplicationRules.checkRound(this, first, reasons);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());
       new FailoverRules(this, rounds.history, reasons).checkFailover();
     }
@@ -143,12 +145,17 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     return number == 1 ? 0 : rounds.observations.getRound(number - 1).findEndMillis();
   }
 
-  IdentitySet getAcks(String node) {
-    return rounds.getAcks(number, node);
+  ClientSlots getSlots() {
+    return ClientSlots.of(rounds.recording.trial().settings());
   }
 
-  IdentitySet getAcksUntilRead(String node) {
-    return rounds.getAcksUntilRead(number, node);
+  /** Omits the application's acks, which are no evidence of load. */
+  IdentitySet getAcks(String node) {
+    return getSlots().selectProbeWrites(rounds.getAcks(number, node));
+  }
+
+  /** Likewise. */
+ IdentitySet getAcksUntilRead(String node) { return getSlots().selectProbeWrites(rounds.getAcksUntilRead(number, node));
   }
 
   Map<Integer, Marker> getMarkers(String step) {

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.ClientSlots;
 import java.util.Collection;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
@@ -61,8 +62,11 @@ record WriteOrder(RoundRules round) {
 
   private IdentitySet collectMarkedWrites(StepObservation step, boolean untilSecondMarker) {
     IdentitySet marked = new IdentitySet();
+    ClientSlots slots = round.getSlots();
     for (Marker marker : listMarkers(step)) {
-      marked.add(marker.clientId(), 0, untilSecondMarker ? marker.after() : marker.before());
+      // An application may send a write at any time between its request and its answer.
+      boolean sentAtOnce = !slots.isApplicationClient(marker.clientId());
+      marked.add(marker.clientId(), 0, untilSecondMarker && sentAtOnce ? marker.after() : marker.before());
     }
     return marked;
   }

@@ -1,5 +1,6 @@
 package org.lossmeter.controller.load;
 
+import org.lossmeter.recording.ClientSlots;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -312,21 +313,22 @@ public final class WorkerGroup {
   }
 
   /**
-   * Returns {@code total} with the writes of the {@code sealed} ledger. A worker's counters end
+   * Returns {@code total} with the probes of the {@code sealed} ledger. A worker's counters end
    * with its process, and a successor controller never saw those of a dead one.
    */
   public LoadObservation addSealedWrites(LoadObservation total, Outcomes sealed) {
+ ClientSlots slots = new ClientSlots(load.clients(), load.applicationClients());
     Map<String, Long> acknowledgedByNode = new TreeMap<>(total.acknowledgedByNode());
     sealed
         .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
         .forEach(
             (node, acks) ->
                 acknowledgedByNode.merge(
-                    node, acks.getCardinality() - baseline.countAcknowledgedBy(node), Math::max));
+                    node, slots.selectProbeWrites(acks).getCardinality() - baseline.countAcknowledgedBy(node), Math::max));
     return new LoadObservation(
         total.millis(),
         total.scheduled(),
-        Math.max(total.sent(), sealed.getIssued().getCardinality() - baseline.sent()),
+        Math.max(total.sent(), slots.selectProbeWrites(sealed.getIssued()).getCardinality() - baseline.sent()),
         total.skipped(),
         total.stalled(),
         total.ledgerStallMillis(),

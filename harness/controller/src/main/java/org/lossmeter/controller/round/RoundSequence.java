@@ -96,7 +96,7 @@ public final class RoundSequence {
     this.context = context;
     this.harnessFaults = harnessFaults;
     LedgerEvidence evidence =
-        new LedgerEvidence(recording, context.plan().settings().load().clients());
+        new LedgerEvidence(recording, context.plan().settings().load().countClientSlots());
     this.reader = new RoundReader(context, evidence);
     this.segments =
         new SegmentPublisher(

@@ -1,5 +1,9 @@
 package org.lossmeter.report.view;
 
+import org.lossmeter.result.Counts;
+import org.lossmeter.common.Numbers;
+import org.lossmeter.result.ApplicationResult;
+import org.apache.commons.lang3.StringUtils;
 import static org.lossmeter.common.Numbers.formatCount;
 
 import java.util.ArrayList;
@@ -35,7 +39,9 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     Observations observations = trial.observations();
     if (observations != null) {
       describeShortfall(observations).ifPresent(lines::add);
-      lines.addAll(describeRestores(observations, /* damage= */ true));
+      lines.addAll(describeRestores(observations, /* damage= */ true)); }
+    if (result.application() != null) {
+      result.application().problems().forEach(problem -> lines.add(StringUtils.capitalize(problem) + "."));
     }
     return lines;
   }
@@ -61,6 +67,9 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
             servers -> lines.add("Server versions: " + String.join("; ", servers.versions())));
     lines.add("Fault: " + trial.fault() + describePrimaries());
     lines.add("Load: " + RecordedSettings.describeLoad(trial.settings()) + describeDelivery());
+    if (result.application() != null) {
+      lines.add(describeApplication(result.application()));
+    }
     if (observations != null) {
       lines.addAll(describeRestores(observations, /* damage= */ false));
     }
@@ -82,6 +91,20 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
               : "Final read: the log is not readable, so presence rests on the state");
     }
     return lines;
+  }
+
+  private static String describeApplication(ApplicationResult application) {
+    Counts counts = application.counts();
+    String summary =
+        counts == null
+            ? ""
+            : ": lost %s of %s, with %s uncovered and %s stored more than once"
+                .formatted(
+                    Numbers.formatCount(counts.lost()),
+                    Numbers.formatCount(counts.countAcknowledged(), "acknowledged write"),
+                    Numbers.formatCount(counts.uncoveredPresent() + counts.uncoveredAbsent()),
+                    Numbers.formatCount(application.duplicates()));
+    return "Application " + application.name() + summary + "; its writes have no log check";
   }
 
   /** Returns a line for each kind of damage that the restores found, or else of repair. */

@@ -1,0 +1,165 @@
+package org.lossmeter.adapters.mysql;
+
+import java.util.ArrayList;
+import java.sql.SQLException;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.ProbeTable;
+import java.util.List;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.SqlRow;
+import java.sql.Statement;
+import org.lossmeter.adapters.sql.AccountTable;
+/**
+ * Replaces the user's tables on a node with those of the primary, outside the binary log. A node
+ * that skips to the primary's GTIDs needs exactly the rows of those GTIDs, because nothing can
+ * compare or repair the user's rows afterwards.
+ */
+record UserTableCopier(SqlConnector connector, String attemptId, String primary, String node) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int BATCH_ROWS = 1_000;
+
+  /** The application's writes wait for as long as the lock does. */
+  private static final int LOCK_TIMEOUT_SECONDS = 2;
+
+  private static final String SESSION_SQL =
+      "SET SESSION sql_log_bin = 0, foreign_key_checks = 0, time_zone = '+00:00', sql_mode = 'NO_AUTO_VALUE_ON_ZERO'";
+
+  private record Table(String schema, String name) {
+    String quoteName() {
+      return quoteIdentifier(schema) + "." + quoteIdentifier(name);
+    }
+  }
+
+  /**
+   * Copies one snapshot. {@code gtidQuery} runs on the primary at the instant of that snapshot, and
+   * its result is returned. The node's applier must be stopped.
+   */
+  String copyTables(SqlSessionPool.Query<String> gtidQuery) throws IOException {
+    try (Connection lockConnection = connector.openConnection(primary, TIMEOUT);
+        Connection sourceConnection = connector.openConnection(primary, TIMEOUT);
+        Connection destinationConnection = connector.openConnection(node, TIMEOUT)) {
+      SqlSession lock = new SqlSession(lockConnection);
+      SqlSession source = new SqlSession(sourceConnection);
+      SqlSession destination = new SqlSession(destinationConnection);
+      source.executeStatement(SESSION_SQL);
+      destination.executeStatement(SESSION_SQL);
+      List<Table> tables = listTables(source);
+
+      // The lock waits for each transaction that changed one of the tables, and holds back new ones.
+      if (!tables.isEmpty()) {
+        lock.executeStatement("SET SESSION lock_wait_timeout = " + LOCK_TIMEOUT_SECONDS);
+        lock.executeStatement(
+            tables.stream()
+                .map(table -> table.quoteName() + " READ")
+                .collect(Collectors.joining(", ", "LOCK TABLES ", "")));
+      }
+      source.executeStatement("START TRANSACTION WITH CONSISTENT SNAPSHOT");
+      String gtids = gtidQuery.runQuery(lock);
+      lock.executeStatement("UNLOCK TABLES");
+
+      for (Table table : tables) {
+        copyTable(source, destination, table);
+      }
+      return gtids;
+    } catch (SQLException e) {
+      throw new IOException(
+          "copying the application's tables from %s to %s failed: %s".formatted(primary, node, e.getMessage()), e);
+    }
+  }
+
+  private List<Table> listTables(SqlSession source) throws SQLException {
+    List<Table> tables = new ArrayList<>();
+    for (SqlRow row :
+        source.queryRows(
+            """
+            SELECT table_schema AS owner, table_name AS name FROM information_schema.tables
+            WHERE table_type = 'BASE TABLE' AND table_schema NOT IN ('mysql', 'sys', 'performance_schema')
+              AND NOT (table_schema = ? AND table_name IN (?, ?, 'node_control', 'restored_rows'))
+            """,
+            NodeSchema.DATABASE,
+            ProbeTable.forAttempt(attemptId).name(),
+            AccountTable.forAttempt(attemptId).name())) {
+      tables.add(new Table(row.getText("owner"), row.getText("name")));
+    }
+    return tables;
+  }
+
+  /** Dropping the table drops its triggers, so that none runs for a copied row. */
+  private static void copyTable(SqlSession source, SqlSession destination, Table table) throws SQLException {
+    runText(destination, "CREATE DATABASE IF NOT EXISTS " + quoteIdentifier(table.schema()));
+    runText(destination, "USE " + quoteIdentifier(table.schema()));
+    runText(destination, "DROP TABLE IF EXISTS " + table.quoteName());
+    runText(destination, source.queryRow("SHOW CREATE TABLE " + table.quoteName()).getText("Create Table"));
+    copyRows(source, destination, table);
+    for (SqlRow trigger :
+        source.queryRows(
+            "SELECT trigger_name AS name FROM information_schema.triggers WHERE event_object_schema = ? AND event_object_table = ? ORDER BY action_order",
+            table.schema(),
+            table.name())) {
+      SqlRow definition =
+          source.queryRow("SHOW CREATE TRIGGER " + new Table(table.schema(), trigger.getText("name")).quoteName());
+      destination.executeStatement("SET SESSION sql_mode = ?", definition.getText("sql_mode"));
+      runText(destination, definition.getText("SQL Original Statement"));
+      destination.executeStatement(SESSION_SQL);
+    }
+  }
+
+  /** Each value travels as the server's own bytes, so that the driver converts none. */
+  private static void copyRows(SqlSession source, SqlSession destination, Table table) throws SQLException {
+    List<String> names = new ArrayList<>();
+    List<String> selected = new ArrayList<>();
+    List<String> inserted = new ArrayList<>();
+    for (SqlRow column :
+        source.queryRows(
+            "SELECT column_name AS name, data_type AS type FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND COALESCE(generation_expression, '') = ''",
+            table.schema(),
+            table.name())) {
+      String name = quoteIdentifier(column.getText("name"));
+      String type = column.getText("type");
+      names.add(name);
+      // The text of a FLOAT has only six digits, and MySQL takes no bytes as JSON.
+      selected.add("CAST(" + name + (type.equals("float") ? " + 0e0" : "") + " AS BINARY)");
+      inserted.add(type.equals("json") ? "CONVERT(? USING utf8mb4)" : "?");
+    }
+    try (Statement select = source.connection().createStatement();
+        PreparedStatement insert =
+            destination
+                .connection()
+                .prepareStatement(
+                    "INSERT INTO %s (%s) VALUES (%s)"
+                        .formatted(table.quoteName(), String.join(", ", names), String.join(", ", inserted)))) {
+      select.setFetchSize(BATCH_ROWS);
+      ResultSet rows = select.executeQuery("SELECT " + String.join(", ", selected) + " FROM " + table.quoteName());
+      destination.executeStatement("START TRANSACTION");
+      for (long rowCount = 1; rows.next(); rowCount++) {
+        for (int column = 1; column <= names.size(); column++) {
+          insert.setBytes(column, rows.getBytes(column));
+        }
+        insert.addBatch();
+        if (rowCount % BATCH_ROWS == 0) {
+          insert.executeBatch();
+        }
+      }
+      insert.executeBatch();
+      destination.executeStatement("COMMIT");
+    }
+  }
+
+  private static void runText(SqlSession session, String sql) throws SQLException {
+    try (Statement statement = session.connection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  private static String quoteIdentifier(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+}
