@@ -44,6 +44,7 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param rounds one for each injection of the fault
  * @param trial the recording's {@code trial.json}; null only if the recording is damaged
  * @param lossWindows one for each round and client that lost writes
+ * @param application null without {@code load.application}
  * @param legacy null unless the recording was imported
  */
 @RecordBuilder
@@ -68,7 +69,8 @@ public record TrialResult(
     List<LossWindow> lossWindows,
     LossWindow.@Nullable OmittedWindows omittedLossWindows,
     List<ClientCounts> clients,
-    @Nullable LegacyOrigin legacy)
+    @Nullable ApplicationResult application,
+ @Nullable LegacyOrigin legacy)
     implements TrialResultBuilder.With {
 
   /**
@@ -193,9 +195,7 @@ public record TrialResult(
         trial,
         List.of(),
         List.of(),
-        null,
-        List.of(),
-        null);
+        null, List.of(), null, null);
   }
 
   /** Adds the listings of {@code lostByRound} to the decisions about a valid trial. */
@@ -251,8 +251,7 @@ public record TrialResult(
         anomalies,
         windows,
         LossWindow.OmittedWindows.of(lostByRound, windows),
-        clients,
-        null);
+        clients, null, null);
   }
 
   private static Map<String, Long> countLostByNode(

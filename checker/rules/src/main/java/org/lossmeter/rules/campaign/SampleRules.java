@@ -1,5 +1,6 @@
 package org.lossmeter.rules.campaign;
 
+import org.lossmeter.recording.ClientSlots;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -218,10 +219,7 @@ public final class SampleRules {
    */
   private static boolean hasReplacedEveryUncoveredClient(TrialResult result) {
     int slotCount =
-        Objects.requireNonNull(result.trial())
-            .settings()
-            .at("/load/clients")
-            .asInt(Integer.MAX_VALUE);
+        ClientSlots.of(Objects.requireNonNull(result.trial()).settings()).countSlots();
     Map<Integer, Integer> latestIdBySlot = new HashMap<>();
     for (ClientCounts client : result.clients()) {
       latestIdBySlot.merge(client.clientId() % slotCount, client.clientId(), Math::max);

@@ -25,6 +25,10 @@ public final class Reconciler {
   private Reconciler() {}
 
   public static TrialResult reconcile(Recording stored) {
+    return ApplicationRules.addSummary(judgeTrial(stored), stored);
+  }
+
+  private static TrialResult judgeTrial(Recording stored) {
     Recording recording = stored.withTrial(TrialConclusions.deriveTrial(stored));
     Invalidity invalidity = VerdictRules.findInvalidity(recording.trial()).orElse(null);
     if (invalidity != null) {

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.ClientSlots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -238,7 +239,7 @@ public final class Rounds {
   }
 
   private Optional<IdentitySet> findCut(ReadObservation read) {
-    int slotCount = recording.trial().settings().at("/load/clients").asInt(Integer.MAX_VALUE);
+    int slotCount = ClientSlots.of(recording.trial().settings()).countSlots();
     return Cuts.findCut(markers.apply(Objects.requireNonNullElse(read.name(), "")), slotCount);
   }
 

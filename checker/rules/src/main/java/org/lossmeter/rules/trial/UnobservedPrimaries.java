@@ -90,7 +90,7 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
     if (getHistory().listNodes().stream().anyMatch(this::mayHaveRunUnobserved)) {
       String node = Outcomes.UNKNOWN_NODE;
       candidates.add(
-          new Candidate(ReasonDetail.UNOBSERVED_PRIMARY, node, round.getAcks(node), false));
+          new Candidate(ReasonDetail.UNOBSERVED_PRIMARY, node, round.rounds().getAcks(round.number(), node), false));
     }
     if (hasLongGap()) {
       candidates.add(new Candidate(ReasonDetail.HIDDEN_PRIMARY, "", acks.unattributed, false));
