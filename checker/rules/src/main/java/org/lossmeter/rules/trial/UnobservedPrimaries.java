@@ -38,7 +38,7 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
         events,
         event ->
             event.node().equals(Outcomes.UNKNOWN_NODE)
-                && List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED)
+                && List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED, EventKinds.APPLICATION_ACKS)
                     .contains(event.kind()));
   }
 
