@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """An application for load.application: one PostgreSQL connection and thread per client."""
 
 import os

@@ -1,7 +1,8 @@
 package org.lossmeter.result;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The part of a trial's result that belongs to {@code load.application}. The trial's counts include
  * these writes.
@@ -12,4 +13,8 @@ import java.util.List;
  * @param problems the distinct messages about the program's exits, delays and output
  */
 public record ApplicationResult(
-    String name, List<Integer> clientIds, @Nullable Counts counts, long duplicates, List<String> problems) {}
+    String name,
+    List<Integer> clientIds,
+    @Nullable Counts counts,
+    long duplicates,
+    List<String> problems) {}

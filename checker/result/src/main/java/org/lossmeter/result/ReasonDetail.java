@@ -75,7 +75,8 @@ public enum ReasonDetail {
   IDLE_UNTIL_DELIVERY(
       Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until a machine responded at step '%s'"),
   APPLICATION_IDLE(
-      Reason.INSUFFICIENT_ACKS, "the application %s acknowledged no write of this round before the fault"),
+      Reason.INSUFFICIENT_ACKS,
+      "the application %s acknowledged no write of this round before the fault"),
   UNMARKED_CLIENTS(
       Reason.INSUFFICIENT_ACKS,
       "the acks before the fault cannot be counted for %,d of %,d clients, which recorded no marker of it"),

@@ -70,7 +70,7 @@ public record TrialResult(
     LossWindow.@Nullable OmittedWindows omittedLossWindows,
     List<ClientCounts> clients,
     @Nullable ApplicationResult application,
- @Nullable LegacyOrigin legacy)
+    @Nullable LegacyOrigin legacy)
     implements TrialResultBuilder.With {
 
   /**
@@ -195,7 +195,10 @@ public record TrialResult(
         trial,
         List.of(),
         List.of(),
-        null, List.of(), null, null);
+        null,
+        List.of(),
+        null,
+        null);
   }
 
   /** Adds the listings of {@code lostByRound} to the decisions about a valid trial. */
@@ -251,7 +254,9 @@ public record TrialResult(
         anomalies,
         windows,
         LossWindow.OmittedWindows.of(lostByRound, windows),
-        clients, null, null);
+        clients,
+        null,
+        null);
   }
 
   private static Map<String, Long> countLostByNode(

@@ -131,6 +131,22 @@ class RecountQueryTest {
     assertQueryAgrees(directory);
   }
 
+  @Test
+  void agreesWithReconcilerOnAnApplicationsReplacedClient() throws Exception {
+    RoundsBuilder builder = new RoundsBuilder(2, 5);
+    builder.applicationClientCount = 2;
+    IdentitySet returning = builder.sendWrites(4, 3, Outcome.ACKNOWLEDGED);
+    builder.replaceClient(4);
+    builder.injectFault();
+    builder.finishRound(builder.createRows(returning), false);
+    builder.injectFault();
+    RecordingWriter.commit(
+        directory, RecordingWriter.writeFiles(builder.build(builder.createRows()), directory));
+
+    assertThat(TrialAnalyzer.analyze(directory).lossBounds()).isEqualTo(new LossBounds(3, 3));
+    assertQueryAgrees(directory);
+  }
+
   private static RowScan generateScan(Random random) {
     IdentitySet valid = new IdentitySet();
     for (int index = 0; index < 800; index++) {

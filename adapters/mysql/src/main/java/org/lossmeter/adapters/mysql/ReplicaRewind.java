@@ -1,10 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import org.lossmeter.adapters.sql.ApplicationSql;
-import org.lossmeter.recording.ClientSlots;
-import org.jspecify.annotations.Nullable;
-import org.lossmeter.recording.ApplicationRows;
-import org.lossmeter.settings.LoadSettings;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -12,19 +7,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.ApplicationSql;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.sql.Workload;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.ApplicationRows;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.observation.RestoreObservation.Kind;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /**
@@ -45,7 +45,7 @@ final class ReplicaRewind implements AutoCloseable {
   private final String node;
   private final String primary;
   private final Workload workload;
- private final @Nullable ApplicationSql application;
+  private final @Nullable ApplicationSql application;
 
   ReplicaRewind(RestoreRequest request, MysqlClusterAdmin admin, Flavor flavor) {
     this.request = request;
@@ -58,7 +58,8 @@ final class ReplicaRewind implements AutoCloseable {
     node = request.node().name();
     primary = request.primary();
     workload = Workload.of(index.attemptId(), request.node().plan().settings().load());
- application = ApplicationSql.find(request.context()).orElse(null); }
+    application = ApplicationSql.find(request.context()).orElse(null);
+  }
 
   /**
    * {@code damaged} is true if a wipe step changed the files, so that the log cannot be trusted.
@@ -114,7 +115,9 @@ final class ReplicaRewind implements AutoCloseable {
       String restoredRows = index.takeCursor(node, cursor.rows());
       pool.runUpdate(node, TIMEOUT, session -> NodeControl.storeRestoreEnd(session, restoredRows));
     }
-    return skipping || application == null || (differences.isEmpty() && hasApplicationRows(application));
+    return skipping
+        || application == null
+        || (differences.isEmpty() && hasApplicationRows(application));
   }
 
   /** Compares the rows of the application's {@code read} as {@link #findDifferences} does. */
@@ -123,12 +126,14 @@ final class ReplicaRewind implements AutoCloseable {
     awaitApplier(awaitCommits(primary));
     IdentitySet own = readApplicationRows(sql, node);
     awaitCommits(primary);
-    return earlier.subtract(own).isEmpty() && own.subtract(readApplicationRows(sql, primary)).isEmpty();
+    return earlier.subtract(own).isEmpty()
+        && own.subtract(readApplicationRows(sql, primary)).isEmpty();
   }
 
   private IdentitySet readApplicationRows(ApplicationSql sql, String server) throws IOException {
     LoadSettings load = request.node().plan().settings().load();
-    ApplicationRows rows = new ApplicationRows(new ClientSlots(load.clients(), load.applicationClients()));
+    ApplicationRows rows =
+        new ApplicationRows(new ClientSlots(load.clients(), load.applicationClients()));
     sql.readIdentities(index.connector(), server, rows::addRow);
     return rows.finishWith(RowScan.empty()).valid();
   }
@@ -269,16 +274,20 @@ final class ReplicaRewind implements AutoCloseable {
         session -> {
           // Read after the applier has stopped, these GTIDs include all that it applied.
           GtidPosition applied = flavor.queryApplied(session);
-          return pool.runQuery(primary, TIMEOUT, source -> flavor.queryRewindGtids(source, applied));
+          return pool.runQuery(
+              primary, TIMEOUT, source -> flavor.queryRewindGtids(source, applied));
         },
         /* applyStalled= */ application != null);
     admin.repoint(node, term, primary);
     if (application != null) {
       // A rebuilt node also lacks the application's views and procedures.
-      pool.runUpdate(node, TIMEOUT, session -> {
-        session.executeStatement("SET SESSION sql_log_bin = 0");
-        application.runSetup(session);
-      });
+      pool.runUpdate(
+          node,
+          TIMEOUT,
+          session -> {
+            session.executeStatement("SET SESSION sql_log_bin = 0");
+            application.runSetup(session);
+          });
       String gtids =
           new UserTableCopier(index.connector(), index.attemptId(), primary, node)
               .copyTables(source -> flavor.queryRewindGtids(source, flavor.queryApplied(source)));
@@ -288,7 +297,8 @@ final class ReplicaRewind implements AutoCloseable {
   }
 
   /** {@code gtidQuery} runs on the node, once its applier has stopped. */
-  private void resetGtids(SqlSessionPool.Query<String> gtidQuery, boolean applyStalled) throws IOException {
+  private void resetGtids(SqlSessionPool.Query<String> gtidQuery, boolean applyStalled)
+      throws IOException {
     admin.changeReplication(
         node,
         session -> {

@@ -1,21 +1,22 @@
 package org.lossmeter.adapters.mysql;
 
-import java.util.ArrayList;
-import java.sql.SQLException;
-import org.lossmeter.adapters.sql.SqlConnector;
-import org.lossmeter.adapters.sql.ProbeTable;
-import java.util.List;
 import java.io.IOException;
-import java.sql.PreparedStatement;
-import java.time.Duration;
-import java.util.stream.Collectors;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
-import org.lossmeter.adapters.sql.SqlSessionPool;
-import org.lossmeter.adapters.sql.SqlSession;
-import org.lossmeter.adapters.sql.SqlRow;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.lossmeter.adapters.sql.AccountTable;
+import org.lossmeter.adapters.sql.ProbeTable;
+import org.lossmeter.adapters.sql.SqlConnector;
+import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.SqlSessionPool;
+
 /**
  * Replaces the user's tables on a node with those of the primary, outside the binary log. A node
  * that skips to the primary's GTIDs needs exactly the rows of those GTIDs, because nothing can
@@ -52,7 +53,8 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       destination.executeStatement(SESSION_SQL);
       List<Table> tables = listTables(source);
 
-      // The lock waits for each transaction that changed one of the tables, and holds back new ones.
+      // The lock waits for each transaction that changed one of the tables, and holds back new
+      // ones.
       if (!tables.isEmpty()) {
         lock.executeStatement("SET SESSION lock_wait_timeout = " + LOCK_TIMEOUT_SECONDS);
         lock.executeStatement(
@@ -70,7 +72,9 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       return gtids;
     } catch (SQLException e) {
       throw new IOException(
-          "copying the application's tables from %s to %s failed: %s".formatted(primary, node, e.getMessage()), e);
+          "copying the application's tables from %s to %s failed: %s"
+              .formatted(primary, node, e.getMessage()),
+          e);
     }
   }
 
@@ -92,11 +96,14 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
   }
 
   /** Dropping the table drops its triggers, so that none runs for a copied row. */
-  private static void copyTable(SqlSession source, SqlSession destination, Table table) throws SQLException {
+  private static void copyTable(SqlSession source, SqlSession destination, Table table)
+      throws SQLException {
     runText(destination, "CREATE DATABASE IF NOT EXISTS " + quoteIdentifier(table.schema()));
     runText(destination, "USE " + quoteIdentifier(table.schema()));
     runText(destination, "DROP TABLE IF EXISTS " + table.quoteName());
-    runText(destination, source.queryRow("SHOW CREATE TABLE " + table.quoteName()).getText("Create Table"));
+    runText(
+        destination,
+        source.queryRow("SHOW CREATE TABLE " + table.quoteName()).getText("Create Table"));
     copyRows(source, destination, table);
     for (SqlRow trigger :
         source.queryRows(
@@ -104,7 +111,9 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
             table.schema(),
             table.name())) {
       SqlRow definition =
-          source.queryRow("SHOW CREATE TRIGGER " + new Table(table.schema(), trigger.getText("name")).quoteName());
+          source.queryRow(
+              "SHOW CREATE TRIGGER "
+                  + new Table(table.schema(), trigger.getText("name")).quoteName());
       destination.executeStatement("SET SESSION sql_mode = ?", definition.getText("sql_mode"));
       runText(destination, definition.getText("SQL Original Statement"));
       destination.executeStatement(SESSION_SQL);
@@ -112,7 +121,8 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
   }
 
   /** Each value travels as the server's own bytes, so that the driver converts none. */
-  private static void copyRows(SqlSession source, SqlSession destination, Table table) throws SQLException {
+  private static void copyRows(SqlSession source, SqlSession destination, Table table)
+      throws SQLException {
     List<String> names = new ArrayList<>();
     List<String> selected = new ArrayList<>();
     List<String> inserted = new ArrayList<>();
@@ -134,9 +144,14 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
                 .connection()
                 .prepareStatement(
                     "INSERT INTO %s (%s) VALUES (%s)"
-                        .formatted(table.quoteName(), String.join(", ", names), String.join(", ", inserted)))) {
+                        .formatted(
+                            table.quoteName(),
+                            String.join(", ", names),
+                            String.join(", ", inserted)))) {
       select.setFetchSize(BATCH_ROWS);
-      ResultSet rows = select.executeQuery("SELECT " + String.join(", ", selected) + " FROM " + table.quoteName());
+      ResultSet rows =
+          select.executeQuery(
+              "SELECT " + String.join(", ", selected) + " FROM " + table.quoteName());
       destination.executeStatement("START TRANSACTION");
       for (long rowCount = 1; rows.next(); rowCount++) {
         for (int column = 1; column <= names.size(); column++) {

@@ -1,6 +1,5 @@
 package org.lossmeter.rules.campaign;
 
-import org.lossmeter.recording.ClientSlots;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Lists;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -218,8 +218,7 @@ public final class SampleRules {
    * multiple of {@code load.clients}.
    */
   private static boolean hasReplacedEveryUncoveredClient(TrialResult result) {
-    int slotCount =
-        ClientSlots.of(Objects.requireNonNull(result.trial()).settings()).countSlots();
+    int slotCount = ClientSlots.of(Objects.requireNonNull(result.trial()).settings()).countSlots();
     Map<Integer, Integer> latestIdBySlot = new HashMap<>();
     for (ClientCounts client : result.clients()) {
       latestIdBySlot.merge(client.clientId() % slotCount, client.clientId(), Math::max);

@@ -1,10 +1,10 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.ClientSlots;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
@@ -33,9 +33,12 @@ public final class AnomalyFinder {
     // An application's writes are not read from the log, and it may store one twice.
     ClientSlots slots = ClientSlots.of(recording.trial().settings());
     if (recording.trial().hasCompleteLog()) {
-      identities.put(Kind.STATE_ONLY, slots.selectProbeWrites(recording.state().valid().subtract(recording.log().valid())));
+      identities.put(
+          Kind.STATE_ONLY,
+          slots.selectProbeWrites(recording.state().valid().subtract(recording.log().valid())));
     }
-    identities.put(Kind.DUPLICATE, slots.selectProbeWrites(recording.unionRows(ReadRows::findDuplicates)));
+    identities.put(
+        Kind.DUPLICATE, slots.selectProbeWrites(recording.unionRows(ReadRows::findDuplicates)));
     identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));
     identities.put(
         Kind.REJECTED_PRESENT, anyState.intersect(classes.getIdentities(Outcome.REJECTED)));

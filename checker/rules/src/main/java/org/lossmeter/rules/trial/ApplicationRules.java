@@ -1,19 +1,20 @@
 package org.lossmeter.rules.trial;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.ClientSlots;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
-import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ApplicationResult;
-import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
 import org.lossmeter.result.Counts;
-import org.lossmeter.recording.IdentitySet;
-import org.lossmeter.recording.Recording;
-import org.lossmeter.result.Reasons;
-import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.result.ReasonDetail;
+import org.lossmeter.result.Reasons;
 import org.lossmeter.result.TrialResult;
+
 /** What the writes of {@code load.application} add to a result. */
 final class ApplicationRules {
   private ApplicationRules() {}
@@ -34,7 +35,9 @@ final class ApplicationRules {
                 .map(round.getSlots()::selectApplicationWrites)
                 .toList());
     if (acks.subtract(new WriteOrder(round).selectWritesAfter(acks, firstStep)).isEmpty()) {
-      reasons.add(ReasonDetail.APPLICATION_IDLE, recording.trial().settings().at("/load/application").asText());
+      reasons.add(
+          ReasonDetail.APPLICATION_IDLE,
+          recording.trial().settings().at("/load/application").asText());
     }
   }
 
@@ -46,15 +49,21 @@ final class ApplicationRules {
       return result;
     }
     List<TrialResult.ClientCounts> clients =
-        result.clients().stream().filter(client -> slots.isApplicationClient(client.clientId())).toList();
+        result.clients().stream()
+            .filter(client -> slots.isApplicationClient(client.clientId()))
+            .toList();
     return result.withApplication(
         new ApplicationResult(
             settings.at("/load/application").asText(),
             clients.stream().map(TrialResult.ClientCounts::clientId).toList(),
             result.counts() == null
                 ? null
-                : clients.stream().map(TrialResult.ClientCounts::counts).reduce(Counts.ZERO, Counts::add),
-            slots.selectApplicationWrites(recording.unionRows(ReadRows::findDuplicates)).getCardinality(),
+                : clients.stream()
+                    .map(TrialResult.ClientCounts::counts)
+                    .reduce(Counts.ZERO, Counts::add),
+            slots
+                .selectApplicationWrites(recording.unionRows(ReadRows::findDuplicates))
+                .getCardinality(),
             recording.events().stream()
                 .filter(event -> event.kind().equals(EventKinds.APPLICATION_PROBLEM))
                 .map(event -> event.details().getOrDefault("message", ""))

@@ -1,8 +1,8 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.ClientSlots;
 import java.util.Map;
 import java.util.Optional;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.RangeSet;
@@ -13,8 +13,8 @@ public final class Cuts {
 
   /**
    * Returns the cut of the read whose markers by client ID are {@code markers}; empty unless each
-   * of the {@code slotCount} {@link ClientSlots} has one. A slot's client is replaced,
-   * after its death, by one whose ID is higher by a multiple of {@code slotCount}.
+   * of the {@code slotCount} {@link ClientSlots} has one. A slot's client is replaced, after its
+   * death, by one whose ID is higher by a multiple of {@code slotCount}.
    */
   public static Optional<IdentitySet> findCut(Map<Integer, Marker> markers, int slotCount) {
     IdentitySet cut = new IdentitySet();

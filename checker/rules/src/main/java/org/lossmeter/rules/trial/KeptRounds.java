@@ -1,6 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
@@ -38,10 +37,9 @@ final class KeptRounds {
         .toList();
   }
 
-  /** Only the final read checks the accounts of transfers, and an application's own rows. */
+  /** Only the final read checks the accounts of transfers. */
   private static boolean needsFinalRead(TrialRecord trial) {
-    JsonNode load = trial.settings().path("load");
-    return load.path("accounts").asInt() > 0 || load.hasNonNull("application");
+    return trial.settings().at("/load/accounts").asInt() > 0;
   }
 
   /** An event that a segment lacks may have shown that the round's fault was not as planned. */

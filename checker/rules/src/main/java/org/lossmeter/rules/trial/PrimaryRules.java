@@ -214,11 +214,13 @@ final class PrimaryRules {
   private boolean isProvenByOwnWrites(RoleObservation promotion) {
     IdentitySet possibleAcks = acks.findPossibleAcks(promotion);
     return hasRecordInLinearLog(acks.findOwnAcks(promotion))
-        || (round.getSlots().selectApplicationWrites(possibleAcks).isEmpty() && isInLinearLog(possibleAcks));
+        || (round.getSlots().selectApplicationWrites(possibleAcks).isEmpty()
+            && isInLinearLog(possibleAcks));
   }
 
   /** An application may have retried its write, whose record may then be another primary's. */
-  private boolean hasRecordInLinearLog(IdentitySet writes) { return hasLinearLog() && !round.getSlots().selectProbeWrites(writes).subtract(absent).isEmpty();
+  private boolean hasRecordInLinearLog(IdentitySet writes) {
+    return hasLinearLog() && !round.getSlots().selectProbeWrites(writes).subtract(absent).isEmpty();
   }
 
   /** Returns whether the primary of any of {@code writes} is proven, whichever it sent. */

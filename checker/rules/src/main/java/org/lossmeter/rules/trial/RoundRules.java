@@ -1,6 +1,5 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.ClientSlots;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.FaultEvidence;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
@@ -51,7 +51,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
       timing.checkImmediateRestart(rounds.recording.trial().settings(), reasons);
       checkAgentPauses(first.startMillis(), reasons);
       load.checkAcks(first);
- ApplicationRules.checkRound(this, first, reasons);
+      ApplicationRules.checkRound(this, first, reasons);
       load.checkClientAccess(observed.findReferenceStep().orElseThrow());
       new FailoverRules(this, rounds.history, reasons).checkFailover();
     }
@@ -155,7 +155,8 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
   }
 
   /** Likewise. */
- IdentitySet getAcksUntilRead(String node) { return getSlots().selectProbeWrites(rounds.getAcksUntilRead(number, node));
+  IdentitySet getAcksUntilRead(String node) {
+    return getSlots().selectProbeWrites(rounds.getAcksUntilRead(number, node));
   }
 
   Map<Integer, Marker> getMarkers(String step) {

@@ -38,7 +38,10 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
         events,
         event ->
             event.node().equals(Outcomes.UNKNOWN_NODE)
-                && List.of(EventKinds.ACKS_STARTED, EventKinds.ACKS_STOPPED, EventKinds.APPLICATION_ACKS)
+                && List.of(
+                        EventKinds.ACKS_STARTED,
+                        EventKinds.ACKS_STOPPED,
+                        EventKinds.APPLICATION_ACKS)
                     .contains(event.kind()));
   }
 
@@ -90,7 +93,11 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
     if (getHistory().listNodes().stream().anyMatch(this::mayHaveRunUnobserved)) {
       String node = Outcomes.UNKNOWN_NODE;
       candidates.add(
-          new Candidate(ReasonDetail.UNOBSERVED_PRIMARY, node, round.rounds().getAcks(round.number(), node), false));
+          new Candidate(
+              ReasonDetail.UNOBSERVED_PRIMARY,
+              node,
+              round.rounds().getAcks(round.number(), node),
+              false));
     }
     if (hasLongGap()) {
       candidates.add(new Candidate(ReasonDetail.HIDDEN_PRIMARY, "", acks.unattributed, false));

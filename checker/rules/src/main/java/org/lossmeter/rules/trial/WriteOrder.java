@@ -1,7 +1,7 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.ClientSlots;
 import java.util.Collection;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.StepObservation;
@@ -66,7 +66,8 @@ record WriteOrder(RoundRules round) {
     for (Marker marker : listMarkers(step)) {
       // An application may send a write at any time between its request and its answer.
       boolean sentAtOnce = !slots.isApplicationClient(marker.clientId());
-      marked.add(marker.clientId(), 0, untilSecondMarker && sentAtOnce ? marker.after() : marker.before());
+      marked.add(
+          marker.clientId(), 0, untilSecondMarker && sentAtOnce ? marker.after() : marker.before());
     }
     return marked;
   }

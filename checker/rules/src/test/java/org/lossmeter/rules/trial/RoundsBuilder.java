@@ -67,6 +67,10 @@ public final class RoundsBuilder {
 
   String endpoint;
   public long effectCount = 1;
+
+  /** How many of the last clients are those of an application. */
+  public int applicationClientCount;
+
   public String earlyEnd;
   RoundsFailure roundsFailure;
   final List<StepObservation> harnessSteps = new ArrayList<>();
@@ -106,14 +110,15 @@ public final class RoundsBuilder {
 
   public IdentitySet sendWrites(int slot, int count, Outcome outcome) {
     long first = findLastSequence(clientIds[slot]) + 1;
-    sentCount += count;
+    long probeCount = slot < clientIds.length - applicationClientCount ? count : 0;
+    sentCount += probeCount;
     if (outcome == Outcome.ACKNOWLEDGED) {
       outcomes.addAcks(
           clientIds[slot],
           first,
           first + count - 1,
           identifiesProcesses ? origin : new AckOrigin(origin.node(), "", "after-marker-0"));
-      acksByNode.merge(origin.node(), (long) count, Long::sum);
+      acksByNode.merge(origin.node(), probeCount, Long::sum);
     } else {
       outcomes.add(clientIds[slot], first, first + count - 1, outcome, getPrimary());
     }
@@ -236,7 +241,7 @@ public final class RoundsBuilder {
                     "fault",
                     Map.of("count", plannedCount),
                     "load",
-                    Map.of("clients", clientIds.length, "retries", retryCount),
+                    describeLoad(),
                     "database",
                     endpoint == null
                         ? Map.of("type", "example")
@@ -277,6 +282,16 @@ public final class RoundsBuilder {
             observed);
     return new Recording(trial, events, outcomes, markers, finalRows.state(), finalRows.log())
         .withReads(reads);
+  }
+
+  private Map<String, Object> describeLoad() {
+    Map<String, Object> load =
+        new TreeMap<>(
+            Map.of("clients", clientIds.length - applicationClientCount, "retries", retryCount));
+    if (applicationClientCount > 0) {
+      load.putAll(Map.of("application", "payments", "application_clients", applicationClientCount));
+    }
+    return load;
   }
 
   public TrialResult reconcile(IdentitySet... finallyAbsent) {

@@ -1,6 +1,5 @@
 package org.lossmeter.controller.load;
 
-import org.lossmeter.recording.ClientSlots;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -25,6 +24,7 @@ import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.RateSchedule;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.load.WorkerStatus;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -317,18 +317,23 @@ public final class WorkerGroup {
    * with its process, and a successor controller never saw those of a dead one.
    */
   public LoadObservation addSealedWrites(LoadObservation total, Outcomes sealed) {
- ClientSlots slots = new ClientSlots(load.clients(), load.applicationClients());
+    ClientSlots slots = new ClientSlots(load.clients(), load.applicationClients());
     Map<String, Long> acknowledgedByNode = new TreeMap<>(total.acknowledgedByNode());
     sealed
         .getIdentitiesByNode(Outcome.ACKNOWLEDGED)
         .forEach(
             (node, acks) ->
                 acknowledgedByNode.merge(
-                    node, slots.selectProbeWrites(acks).getCardinality() - baseline.countAcknowledgedBy(node), Math::max));
+                    node,
+                    slots.selectProbeWrites(acks).getCardinality()
+                        - baseline.countAcknowledgedBy(node),
+                    Math::max));
     return new LoadObservation(
         total.millis(),
         total.scheduled(),
-        Math.max(total.sent(), slots.selectProbeWrites(sealed.getIssued()).getCardinality() - baseline.sent()),
+        Math.max(
+            total.sent(),
+            slots.selectProbeWrites(sealed.getIssued()).getCardinality() - baseline.sent()),
         total.skipped(),
         total.stalled(),
         total.ledgerStallMillis(),

@@ -1,9 +1,5 @@
 package org.lossmeter.report.view;
 
-import org.lossmeter.result.Counts;
-import org.lossmeter.common.Numbers;
-import org.lossmeter.result.ApplicationResult;
-import org.apache.commons.lang3.StringUtils;
 import static org.lossmeter.common.Numbers.formatCount;
 
 import java.util.ArrayList;
@@ -12,6 +8,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.StringUtils;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.LoadEvidence;
 import org.lossmeter.recording.Reason;
@@ -23,6 +21,8 @@ import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.result.ApplicationResult;
+import org.lossmeter.result.Counts;
 import org.lossmeter.result.TrialResult;
 
 /** The sentences that say what a trial tested and how it ran. */
@@ -39,9 +39,13 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     Observations observations = trial.observations();
     if (observations != null) {
       describeShortfall(observations).ifPresent(lines::add);
-      lines.addAll(describeRestores(observations, /* damage= */ true)); }
+      lines.addAll(describeRestores(observations, /* damage= */ true));
+    }
     if (result.application() != null) {
-      result.application().problems().forEach(problem -> lines.add(StringUtils.capitalize(problem) + "."));
+      result
+          .application()
+          .problems()
+          .forEach(problem -> lines.add(StringUtils.capitalize(problem) + "."));
     }
     return lines;
   }
