@@ -103,6 +103,15 @@ public final class Adapters {
       TrialSettings settings, LocalConfiguration configuration) throws IOException {
     checkMachine(settings, configuration);
     DatabaseAdapter adapter = find(settings.database().type());
+    ConfigurationInspection inspection = inspectServers(adapter, settings, configuration);
+    return findFailoverTool(settings) instanceof LocalTool tool
+        ? inspection.withTool(tool.inspectDefinition(settings, configuration))
+        : inspection;
+  }
+
+  private static ConfigurationInspection inspectServers(
+      DatabaseAdapter adapter, TrialSettings settings, LocalConfiguration configuration)
+      throws IOException {
     ClusterCapture capture = configuration.findCapture(settings).orElse(null);
     if (capture == null) {
       return adapter.inspectConfiguration(settings, configuration);

@@ -12,6 +12,7 @@ import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.ServerSizes;
+import org.lossmeter.settings.ToolDefinition;
 
 /**
  * What a trial's servers do under the user's configuration.
@@ -25,6 +26,7 @@ import org.lossmeter.settings.ServerSizes;
  * @param sizes null if the configuration enlarges neither
  * @param missingInputs what the user's files leave open
  * @param commitOverrides those of a capture; an attached server reports its own
+ * @param tool null without {@code failover.tool}
  */
 @RecordBuilder
 public record ConfigurationInspection(
@@ -34,7 +36,8 @@ public record ConfigurationInspection(
     @Nullable Duration detectionTimeout,
     @Nullable ServerSizes sizes,
     List<MissingInput> missingInputs,
-    List<CommitOverride> commitOverrides)
+    List<CommitOverride> commitOverrides,
+    @Nullable ToolDefinition tool)
     implements ConfigurationInspectionBuilder.With {
   public ConfigurationInspection(
       ReplicationSettings replication,
@@ -42,7 +45,7 @@ public record ConfigurationInspection(
       Map<String, ConfigurationObservation> nodes,
       @Nullable Duration detectionTimeout,
       @Nullable ServerSizes sizes) {
-    this(replication, origin, nodes, detectionTimeout, sizes, List.of(), List.of());
+    this(replication, origin, nodes, detectionTimeout, sizes, List.of(), List.of(), null);
   }
 
   public ConfigurationInspection(
@@ -62,7 +65,7 @@ public record ConfigurationInspection(
 
   public ReplicationResolver.Resolution toResolution() {
     return new ReplicationResolver.Resolution(
-        replication, origin, detectionTimeout, sizes, listUnreadFiles());
+        replication, origin, detectionTimeout, sizes, listUnreadFiles(), tool);
   }
 
   public List<String> listUnreadFiles() {

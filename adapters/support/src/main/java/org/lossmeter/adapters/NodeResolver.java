@@ -12,6 +12,7 @@ import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Names the server behind {@code database.endpoint}, by comparing the identity that it reports with
@@ -31,6 +32,11 @@ public final class NodeResolver {
   public NodeResolver(AttemptPlan plan, IdentityQuery query) {
     this.nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
     this.query = query;
+  }
+
+  /** Returns whether the load's route may be a pooler, which moves a connection between servers. */
+  public static boolean isNeeded(TrialSettings settings) {
+    return settings.database().endpoint() != null || settings.failover().hasToolRouter();
   }
 
   /** Completes as soon as a node has {@code identity}, without waiting for silent nodes. */

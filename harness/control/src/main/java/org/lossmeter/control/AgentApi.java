@@ -202,6 +202,9 @@ public interface AgentApi {
   CompletableFuture<Void> restoreNode(
       String attemptId, int round, String node, String primary, String cursor);
 
+  /** Runs {@link org.lossmeter.adapter.LocalTool#setUpProcess} for a local process. */
+  CompletableFuture<Void> setUpFailoverTool(String attemptId, String process);
+
   /** Returns what every restore on this agent has reported so far, also one that failed. */
   CompletableFuture<List<RestoreObservation>> listRestoreObservations(String attemptId);
 

@@ -145,7 +145,8 @@ class CampaignPoolTest {
                 null,
                 null,
                 observation.equals("sizes") ? new ServerSizes(1 << 28, 0) : null,
-                observation.equals("unread_files") ? List.of("included.conf") : List.of());
+                observation.equals("unread_files") ? List.of("included.conf") : List.of(),
+                null);
     third.planTrial("files", ZERO_LOSS, overrides).addAttempts(attempt);
     poolCampaigns(second, third);
 
@@ -165,7 +166,8 @@ class CampaignPoolTest {
                 null,
                 null,
                 new ServerSizes(1 << 28, 0),
-                List.of());
+                List.of(),
+                null);
     third.planTrial("tuned", ZERO_LOSS, type, setting + value).addAttempts(SyntheticAttempt.LOSS);
     poolCampaigns(second, third);
 

@@ -147,7 +147,8 @@ class DocumentationTest {
     if (names.contains("hosts")) {
       return InventoryLoader.load(file);
     }
-    if (Stream.of("configurations", "clusters", "sql", "applications").anyMatch(names::contains)) {
+    if (Stream.of("configurations", "clusters", "failover_tools", "sql", "applications")
+        .anyMatch(names::contains)) {
       return LocalConfiguration.load(file);
     }
     return SettingsLoader.load(file, List.of(), CORE_COUNT);

@@ -1,11 +1,19 @@
 package org.lossmeter.settings;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import org.apache.commons.lang3.ObjectUtils;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.topology.ManagerType;
 
-/** The {@code failover.*} settings. */
+/**
+ * The {@code failover.*} settings.
+ *
+ * @param tool null unless {@code manager} is {@code command}
+ * @param definition observed, not stated; null until the entry of {@code tool} has been inspected
+ */
+@RecordBuilder
 public record FailoverSettings(
     String manager,
     PromotionPolicy promotion,
@@ -15,7 +23,10 @@ public record FailoverSettings(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean toggleSemiSync,
     Duration detectionTimeout,
     Duration deadline,
-    Duration settleTime) {
+    Duration settleTime,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String tool,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ToolDefinition definition)
+    implements FailoverSettingsBuilder.With {
   /** About the number of statements with which a failover of SQL servers waits for the link. */
   private static final int FAILOVER_ROUND_TRIPS = 150;
 
@@ -34,6 +45,14 @@ public record FailoverSettings(
 
   public boolean hasBuiltinManager() {
     return manager.equals(ManagerType.BUILTIN.name());
+  }
+
+  public boolean hasCommandManager() {
+    return manager.equals(ManagerType.COMMAND.name());
+  }
+
+  public boolean hasToolRouter() {
+    return definition != null && definition.router();
   }
 
   public boolean hasExternalManager() {

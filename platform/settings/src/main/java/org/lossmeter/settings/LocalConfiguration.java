@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ import org.lossmeter.settings.yaml.YamlFile;
  * @param sql by name, the statements that {@code load.sql} can refer to
  * @param configurations by name, the files that {@code database.configuration} can refer to
  * @param applications by name, the programs that {@code load.application} can refer to
+ * @param failoverTools by name, the programs that {@code failover.tool} can refer to
  */
 public record LocalConfiguration(
     Map<String, String> binaryDirectories,
@@ -34,7 +36,8 @@ public record LocalConfiguration(
     List<String> adapterJars,
     Map<String, UserSql> sql,
     Map<String, ConfigurationFiles> configurations,
-    Map<String, Application> applications) {
+    Map<String, Application> applications,
+    Map<String, ToolPrograms> failoverTools) {
   private static final int MAX_LIST_SIZE = 1_000;
 
   /**
@@ -44,7 +47,7 @@ public record LocalConfiguration(
   public static LocalConfiguration load(@Nullable Path file) {
     if (file == null) {
       return new LocalConfiguration(
-          Map.of(), Map.of(), Map.of(), List.of(), Map.of(), Map.of(), Map.of());
+          Map.of(), Map.of(), Map.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
     }
     return YamlFile.readFile(file)
         .asRecord(
@@ -62,7 +65,9 @@ public record LocalConfiguration(
                     section.getList("adapter_jars", MAX_LIST_SIZE, jar -> resolvePath(file, jar)),
                     readMap(section, "sql", UserSql::readSql),
                     readMap(section, "configurations", files -> readFiles(file, files, true)),
-                    readApplications(file, section)));
+                    readApplications(file, section),
+                    readMap(
+                        section, "failover_tools", tool -> ToolPrograms.readPrograms(file, tool))));
   }
 
   /**
@@ -94,6 +99,18 @@ public record LocalConfiguration(
     }
     cluster.findEndpoint(settings.database());
     return Optional.of(cluster);
+  }
+
+  /** Returns the entry that {@code failover.tool} names, and throws if it is not defined. */
+  public ToolPrograms resolveTool(TrialSettings settings) {
+    String name = Objects.requireNonNull(settings.failover().tool());
+    ToolPrograms programs = failoverTools.get(name);
+    if (programs == null) {
+      throw new UsageException(
+          "failover.tool is \"%s\", but the failover_tools in --local-config are %s"
+              .formatted(name, failoverTools.keySet()));
+    }
+    return programs;
   }
 
   /** Returns the statements that {@code load.sql} names, and throws if they are not defined. */
@@ -203,15 +220,20 @@ public record LocalConfiguration(
         .toList();
   }
 
-  private static List<String> readHook(Path file, Value hook) {
+  /** Returns a program and its arguments as they are written. */
+  static List<String> readCommand(Value hook) {
     List<String> arguments = hook.asList(MAX_LIST_SIZE, Value::asText);
     // No shell splits a command line, so a single value with a space is ambiguous.
     if (arguments.isEmpty() || (!hook.isSequence() && hook.asText().contains(" "))) {
       throw hook.createError(
           "must be a list of a program and its arguments, such as [/usr/local/bin/fence, --force]");
     }
+    return arguments;
+  }
+
+  private static List<String> readHook(Path file, Value hook) {
     // A program without a slash is looked up on PATH.
-    List<String> command = new ArrayList<>(arguments);
+    List<String> command = new ArrayList<>(readCommand(hook));
     if (command.get(0).contains("/")) {
       command.set(0, resolvePath(file, hook.asList(MAX_LIST_SIZE, argument -> argument).get(0)));
     }

@@ -15,18 +15,20 @@ public interface ReplicationResolver {
    * @param origin the server settings that cause it, with their files and lines where known
    * @param detectionTimeout the failover tool's own, if the user's files decide it
    * @param unreadFiles the names of the user's files that could not be read
+   * @param tool null without {@code failover.tool}
    */
   record Resolution(
       ReplicationSettings replication,
       @Nullable String origin,
       @Nullable Duration detectionTimeout,
       @Nullable ServerSizes sizes,
-      List<String> unreadFiles) {
+      List<String> unreadFiles,
+      @Nullable ToolDefinition tool) {
     public Resolution(
         ReplicationSettings replication,
         @Nullable String origin,
         @Nullable Duration detectionTimeout) {
-      this(replication, origin, detectionTimeout, null, List.of());
+      this(replication, origin, detectionTimeout, null, List.of(), null);
     }
   }
 

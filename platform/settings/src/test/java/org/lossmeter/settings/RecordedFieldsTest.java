@@ -24,7 +24,10 @@ class RecordedFieldsTest {
               "my.cnf, line 3",
               null,
               new ServerSizes(1 << 30, 1 << 20),
-              List.of("mysqld-auto.cnf"));
+              List.of("mysqld-auto.cnf"),
+              stated.failover().tool() == null
+                  ? null
+                  : new ToolDefinition("0f", "5.3", true, false));
 
   /** Together, these make every optional property appear. */
   private static final List<List<String>> OVERRIDES =
@@ -36,6 +39,7 @@ class RecordedFieldsTest {
               "fault={type: one-way-partition, direction: inbound, duration: 5s, at: 1s}"),
           List.of(
               "database={type: routed, nodes: 5}",
+              "failover.tool=ours",
               "load={writes: 100000000, sql: orders, wait_for_fsync: true}",
               "fault={type: pause, count: 3, varied: true, replay_round: 2}"),
           List.of(

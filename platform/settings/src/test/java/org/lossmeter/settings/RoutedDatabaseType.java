@@ -18,7 +18,9 @@ public final class RoutedDatabaseType implements DatabaseType, DatabaseType.Regi
 
   @Override
   public List<ManagerType> listManagerTypes() {
-    return List.of(new ManagerType("lease", Duration.ofSeconds(20), false, Set.of("disk-stall")));
+    return List.of(
+        new ManagerType("lease", Duration.ofSeconds(20), false, Set.of("disk-stall")),
+        ManagerType.COMMAND);
   }
 
   @Override

@@ -48,7 +48,14 @@ class TopologyTest {
             null);
     LocalConfiguration configuration =
         new LocalConfiguration(
-            Map.of(), Map.of(), Map.of("pair", pair), List.of(), Map.of(), Map.of(), Map.of());
+            Map.of(),
+            Map.of(),
+            Map.of("pair", pair),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of());
     assertThat(
             configuration.findCluster(
                 loadOverrides("database.cluster=pair", "fault.type=none", "database.nodes=2")))

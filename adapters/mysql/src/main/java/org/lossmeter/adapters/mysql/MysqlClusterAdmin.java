@@ -29,13 +29,13 @@ import org.lossmeter.settings.TrialSettings;
  * repointed node keeps the transactions that its new primary lacks, until a {@link ReplicaRewind}.
  * Thread-safe.
  */
-final class MysqlClusterAdmin implements ClusterAdmin {
-  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+class MysqlClusterAdmin implements ClusterAdmin {
+  static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ROTATION_TIMEOUT = Duration.ofSeconds(60);
 
-  private final AdapterContext context;
-  private final Flavor flavor;
-  private final SqlSessionPool pool;
+  final AdapterContext context;
+  final Flavor flavor;
+  final SqlSessionPool pool;
   private final ClusterChecks checks;
   private final boolean restrictsConfirmations;
   private final boolean awaitsReplicaSet;
@@ -56,9 +56,21 @@ final class MysqlClusterAdmin implements ClusterAdmin {
     keepsSourceFlag = new SettingsOptions(settings, flavor).keepsSourceFlagOnReplicas();
   }
 
+  /** Returns the administration of servers that lossmeter started. */
+  static MysqlClusterAdmin createAdmin(AdapterContext context, Flavor flavor) {
+    return context.plan().settings().failover().hasCommandManager()
+        ? new ToolManagedAdmin(context, flavor)
+        : new MysqlClusterAdmin(context, flavor);
+  }
+
+  /** Makes the first of {@code nodes} the primary of the others. */
+  void startReplication(List<String> nodes) throws IOException {
+    ClusterBootstrap.startFirstTerm(this, nodes);
+  }
+
   @Override
   public void initializeCluster() throws IOException {
-    ClusterBootstrap.startFirstTerm(this, checks.listNodes());
+    startReplication(checks.listNodes());
     for (String node : checks.listNodes()) {
       ServerVariables running = checks.queryVariables(node);
       pool.runUpdate(
@@ -173,15 +185,21 @@ final class MysqlClusterAdmin implements ClusterAdmin {
                 ServerVariables.REPLICA_ENABLED,
                 source.role().replicaSet().contains(node) ? "ON" : "OFF");
           }
-          // An earlier position could be behind the node, which would then apply transactions
-          // twice.
-          GtidPosition sourcePosition =
-              pool.runQuery(primary, STATUS_TIMEOUT, flavor::queryApplied);
-          flavor.changeSource(
-              session, context.plan().resolveRoute(node, primary), context.plan(), sourcePosition);
-          session.executeStatement("START REPLICA IO_THREAD");
-          server.startApplierUnlessStalled();
+          attachReplica(server, primary);
         });
+  }
+
+  /** Makes a node without a replication channel follow {@code primary}. */
+  void attachReplica(NodeSession server, String primary) throws SQLException, IOException {
+    // An earlier position could be behind the node, which would then apply transactions twice.
+    GtidPosition sourcePosition = pool.runQuery(primary, STATUS_TIMEOUT, flavor::queryApplied);
+    flavor.changeSource(
+        server.session(),
+        context.plan().resolveRoute(server.node(), primary),
+        context.plan(),
+        sourcePosition);
+    server.session().executeStatement("START REPLICA IO_THREAD");
+    server.startApplierUnlessStalled();
   }
 
   /** A fenced node's applier is not resumed: its promotion or repoint decides about the backlog. */
@@ -219,9 +237,16 @@ final class MysqlClusterAdmin implements ClusterAdmin {
       throw new PermanentSetupException(
           primary + " has accounts that differ from its stored transfers: " + tornCount);
     }
+    awaitReplicas(
+        primary, checks.listNodes().stream().filter(node -> !node.equals(primary)).toList());
+    for (String node : checks.listNodes()) {
+      pool.runUpdate(node, ROTATION_TIMEOUT, this::rotateVulnerableLog);
+    }
+  }
+
+  /** Returns once {@code replicas} have caught up, and are the replica set of {@code primary}. */
+  void awaitReplicas(String primary, List<String> replicas) throws IOException {
     FailoverSettings failover = context.plan().settings().failover();
-    List<String> replicas =
-        checks.listNodes().stream().filter(node -> !node.equals(primary)).toList();
     long term = ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas).term();
     pool.runUpdate(
         primary,
@@ -249,9 +274,6 @@ final class MysqlClusterAdmin implements ClusterAdmin {
     }
     ReplicaCatchUp.awaitReplicas(this, failover, primary, replicas);
     pool.runUpdate(primary, COMMAND_TIMEOUT, session -> updateWaitCount(session, replicas));
-    for (String node : checks.listNodes()) {
-      pool.runUpdate(node, ROTATION_TIMEOUT, this::rotateVulnerableLog);
-    }
   }
 
   /**

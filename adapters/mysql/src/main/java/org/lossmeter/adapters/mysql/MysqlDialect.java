@@ -54,7 +54,7 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
 
   @Override
   public boolean isPrimary(SqlSession session) throws SQLException {
-    if (plan.settings().database().cluster() != null) {
+    if (!plan.settings().failover().hasBuiltinManager()) {
       return NodeControl.isWritable(session);
     }
     return NodeControl.queryControl(session).isPrimary() && flavor.usesCurrentGtidSource(session);
@@ -167,13 +167,13 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
 
   @Override
   public String queryOriginTerm(SqlSession session, TrialSettings settings) throws SQLException {
-    return plan.settings().database().cluster() == null
+    return plan.settings().failover().hasBuiltinManager()
         ? Long.toString(NodeControl.queryControl(session).role().term())
         : queryReplicaStarts(session);
   }
 
   /**
-   * Returns the equivalent of a term on an existing cluster: how often the process was told to
+   * Returns the equivalent of a term under another failover tool: how often the process was told to
    * start replication. The GTIDs of other servers do not qualify, because they change while a
    * primary applies its backlog or follows a passive peer.
    */

@@ -13,11 +13,13 @@ import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.adapters.server.CommandTool;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.server.ServerPrograms;
@@ -74,6 +76,14 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter, ApplicationSupport
   }
 
   @Override
+  public List<FailoverTool> listFailoverTools() {
+    return List.of(
+        FailoverTool.createBuiltin(),
+        new CommandTool(new MysqlToolAccess(flavor)),
+        FailoverTool.createExternal());
+  }
+
+  @Override
   public boolean hasTransactions() {
     return true;
   }
@@ -100,7 +110,10 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter, ApplicationSupport
     if (settings.failover().hasExternalManager() && settings.database().cluster() == null) {
       throw createRefusal(
           "failover.manager external without database.cluster",
-          "only the builtin manager stores terms on the nodes");
+          "failover.tool runs your own tool on started servers");
+    }
+    if (settings.failover().hasCommandManager()) {
+      ToolManagedAdmin.validateSteps(settings);
     }
   }
 
@@ -186,7 +199,7 @@ abstract class MysqlFamilyAdapter implements DatabaseAdapter, ApplicationSupport
   @Override
   public ClusterObserver createClusterObserver(AdapterContext context) {
     return context.plan().settings().database().cluster() == null
-        ? new MysqlClusterAdmin(context, flavor)
+        ? MysqlClusterAdmin.createAdmin(context, flavor)
         : new AttachedMysqlAdmin(context, flavor);
   }
 

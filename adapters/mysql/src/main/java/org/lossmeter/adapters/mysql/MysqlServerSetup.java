@@ -56,18 +56,21 @@ final class MysqlServerSetup implements ServerSetup {
       installServer(node, directory, options);
       String script = NodeSchema.formatInitScript(node.plan());
       directory.writeFile(
-          INIT_SCRIPT, script + NodeSchema.formatRoleScript(flavor, options.variables(), false));
+          INIT_SCRIPT,
+          script + NodeSchema.formatRoleScript(settings, flavor, options.variables(), false));
       directory.writeFile(
           RESTART_SCRIPT,
           script
               + NodeSchema.formatRoleScript(
-                  flavor, options.variables(), options.restartsWritable()));
+                  settings, flavor, options.variables(), options.restartsWritable()));
       directory.writeFile(OPTION_FILE, formatOptionFile(options, deriveIdentity(node, directory)));
     }
     // MySQL exits if another process has reused the PID in a killed server's lock file.
     directory.deleteRecursively(DATA_DIRECTORY + "/" + SOCKET_FILE + ".lock");
     String script =
-        restoringDirectories.contains(node.dataDirectory()) ? INIT_SCRIPT : RESTART_SCRIPT;
+        node.incarnation() == 1 || restoringDirectories.contains(node.dataDirectory())
+            ? INIT_SCRIPT
+            : RESTART_SCRIPT;
     return List.of(
         server.toString(),
         "--defaults-file=" + directory.resolveServerPath(OPTION_FILE),
@@ -77,7 +80,7 @@ final class MysqlServerSetup implements ServerSetup {
   @Override
   public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
 
-    try (MysqlClusterAdmin admin = new MysqlClusterAdmin(request.context(), flavor);
+    try (MysqlClusterAdmin admin = MysqlClusterAdmin.createAdmin(request.context(), flavor);
         ReplicaRewind rewind = new ReplicaRewind(request, admin, flavor)) {
 
       try {

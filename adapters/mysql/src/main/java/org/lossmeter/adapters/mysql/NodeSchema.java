@@ -10,6 +10,7 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlWorkload;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.TrialSettings;
 
 /** The accounts and tables of a node. Each node creates its own, outside the binary log. */
 final class NodeSchema {
@@ -145,7 +146,11 @@ final class NodeSchema {
    *
    * @param writable whether a node resumes that role if it had it and was not demoted
    */
-  static String formatRoleScript(Flavor flavor, ServerVariables configured, boolean writable) {
+  static String formatRoleScript(
+      TrialSettings settings, Flavor flavor, ServerVariables configured, boolean writable) {
+    if (settings.failover().hasCommandManager()) {
+      return ToolManagedAdmin.formatRoleScript(settings, flavor, configured, writable);
+    }
     String table = DATABASE + ".node_control";
     List<String> statements = new ArrayList<>();
     statements.add(

@@ -119,7 +119,9 @@ final class OptionResolver {
               vendorDefaults.getServerName(option.name()), option.value(), option.origin()));
     }
     Map<String, String> defaults = new TreeMap<>(flavor.getDefaultOptions());
-    defaults.put(vendorDefaults.getServerName("skip_replica_start"), "ON");
+    if (!settings.failover().hasCommandManager()) {
+      defaults.put(vendorDefaults.getServerName("skip_replica_start"), "ON");
+    }
     serverSettings.forEach(option -> defaults.remove(option.name()));
     defaults.forEach((name, value) -> setOwnOption(name, value, vendorDefaults));
   }
@@ -251,7 +253,11 @@ final class OptionResolver {
 
   /** Records the variables that {@link MysqlClusterAdmin} sets at run time. */
   private void recordRoleChanges(ServerVariables configured) {
-    if (configured.hasVariable("gtid_domain_id")) {
+    boolean toolManaged = settings.failover().hasCommandManager();
+    if (toolManaged && !ToolManagedAdmin.clearsSourceFlag(settings, flavor, configured)) {
+      return;
+    }
+    if (!toolManaged && configured.hasVariable("gtid_domain_id")) {
       changes.add(SettingChange.createRequired("gtid_domain_id", "constant", "the primary's term"));
     }
     if (configured.isEnabled(ServerVariables.SOURCE_ENABLED)

@@ -260,7 +260,9 @@ final class ReplicaRewind implements AutoCloseable {
           List<TermHistory.Entry> terms = NodeControl.queryControl(session).history().entries();
           Map<String, GtidPosition.Gtid> earlier =
               new HashMap<>(flavor.queryApplied(session).lastBySource());
-          earlier.remove(terms.get(terms.size() - 1).source());
+          if (!terms.isEmpty()) {
+            earlier.remove(terms.get(terms.size() - 1).source());
+          }
           return new GtidPosition(earlier).countMissingFrom(applied) > 0;
         });
   }

@@ -55,6 +55,24 @@ record SourceFlag(SqlSession session) {
   }
 
   /**
+   * Sets the variable for the first primary under another failover tool. That tool changes the
+   * variable itself, so the suspended value stays for the node's next time as a replica.
+   */
+  void applySuspendedValue() throws SQLException {
+    String value = querySuspendedValue();
+    if (!value.isEmpty()) {
+      ServerVariables.storeSemiSyncVariable(session, ServerVariables.SOURCE_ENABLED, value);
+    }
+  }
+
+  /** Reverts {@link #applySuspendedValue}, or the same change by the failover tool. */
+  void clearIfSuspended() throws SQLException {
+    if (!querySuspendedValue().isEmpty()) {
+      ServerVariables.storeSemiSyncVariable(session, ServerVariables.SOURCE_ENABLED, "OFF");
+    }
+  }
+
+  /**
    * Makes the node fall back if its restored flag would have done that while it was a replica. Like
    * a replica with the flag, it then waits for no replica until one has caught up.
    *

@@ -5,7 +5,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,13 +13,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.ReplicaCatchUp;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.common.Polling;
-import org.lossmeter.recording.observation.LinearLog;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LocalConfiguration;
@@ -29,7 +26,7 @@ import org.lossmeter.settings.LocalConfiguration;
  * Observes the servers of a started Patroni cluster. The harness uses none of the inherited
  * operations that change a role. Thread-safe.
  */
-final class PatroniObserver extends PostgresqlClusterAdmin {
+final class PatroniObserver extends ToolManagedObserver {
   private static final String STALL_TABLE = "lossmeter_apply_stall";
   private static final Pattern VERSION = Pattern.compile("(?i)version:? (\\d\\S*)");
 
@@ -117,30 +114,6 @@ final class PatroniObserver extends PostgresqlClusterAdmin {
   public synchronized void close() {
     CloseHelper.quietCloseAll(stallConnections.values());
     super.close();
-  }
-
-  @Override
-  public NodeStatus getStatus(String node) throws IOException {
-    return pool.runQuery(
-        node,
-        STATUS_TIMEOUT,
-        session -> {
-          WalState state = WalState.queryState(session);
-          String sender =
-              session.queryText(
-                  "SELECT max(sender_host || ':' || sender_port) FROM pg_stat_wal_receiver");
-          return new NodeStatus(
-                  node,
-                  state.startTime(),
-                  state.writable(),
-                  0,
-                  plan.findRouteTarget(node, sender),
-                  List.of(),
-                  state.received(),
-                  state.synced(),
-                  state.applied())
-              .withLinearLog(LinearLog.WITHOUT_POSITION);
-        });
   }
 
   /** A delayed standby need only have received the WAL. */

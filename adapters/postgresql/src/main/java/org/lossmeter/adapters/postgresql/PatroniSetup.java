@@ -284,8 +284,8 @@ final class PatroniSetup {
     return text.toString();
   }
 
-  /** The plan arrives over the network, and must not add a line to the router's file. */
-  private static Endpoint requireNumeric(Endpoint address) throws IOException {
+  /** The plan arrives over the network, and must not add a line to a file. */
+  static Endpoint requireNumeric(Endpoint address) throws IOException {
     if (!address.host().matches("[0-9.]+")) {
       throw new IOException("the address " + address + " is not an IPv4 address");
     }

@@ -20,6 +20,7 @@ import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapters.MinimumVersion;
+import org.lossmeter.adapters.server.CommandTool;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.adapters.sql.ApplicationSql;
@@ -72,7 +73,11 @@ public final class PostgresqlAdapter implements DatabaseAdapter, ApplicationSupp
 
   @Override
   public List<FailoverTool> listFailoverTools() {
-    return List.of(FailoverTool.createBuiltin(), new PatroniTool(), FailoverTool.createExternal());
+    return List.of(
+        FailoverTool.createBuiltin(),
+        new PatroniTool(),
+        new CommandTool(new PostgresqlToolAccess()),
+        FailoverTool.createExternal());
   }
 
   /** The default of {@code wal_retrieve_retry_interval}. */
@@ -242,6 +247,9 @@ public final class PostgresqlAdapter implements DatabaseAdapter, ApplicationSupp
   public ClusterObserver createClusterObserver(AdapterContext context) {
     if (PatroniTool.isSelected(context.plan().settings())) {
       return new PatroniObserver(context);
+    }
+    if (context.plan().settings().failover().hasCommandManager()) {
+      return new ToolManagedObserver(context);
     }
     return context.plan().settings().database().cluster() == null
         ? new PostgresqlClusterAdmin(context)

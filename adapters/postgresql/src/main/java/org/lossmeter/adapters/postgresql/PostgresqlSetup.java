@@ -85,7 +85,9 @@ final class PostgresqlSetup implements ServerSetup {
     if (!Files.exists(directory.resolveLocalPath(CONFIGURATION_FILE))) {
       writeConfiguration(node, directory, serverProgram);
     }
-    directory.writeFile("pg_hba.conf", formatAccessRule(node.plan()) + "\n");
+    directory.writeFile(
+        "pg_hba.conf",
+        PostgresqlToolAccess.formatAccessRules(node.plan()) + formatAccessRule(node.plan()) + "\n");
     directory.writeFile("pg_ident.conf", "");
     directory.writeFile("passwords", "*:*:*:*:" + node.plan().token() + "\n");
     resetChangedSettings(node, directory);
@@ -262,6 +264,7 @@ final class PostgresqlSetup implements ServerSetup {
         serverProgram,
         "postgres",
         SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(plan))
+            + PostgresqlToolAccess.formatSetupScript(plan)
             + DelegatedCommands.formatSetupScript(
                 plan.settings(), new ServerProgram(serverProgram).queryVersionNumber())
             + (hasRounds || PatroniTool.isSelected(plan.settings()) ? FILE_ACCESS_SCRIPT : "")

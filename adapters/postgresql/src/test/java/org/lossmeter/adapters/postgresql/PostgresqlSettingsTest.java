@@ -94,6 +94,7 @@ class PostgresqlSettingsTest {
             List.of(),
             Map.of(),
             Map.of(),
+            Map.of(),
             Map.of());
 
     assertThatThrownBy(() -> adapter.checkMachine(loadSettings("seed=1"), configuration))

@@ -67,6 +67,20 @@ public final class ServerDirectory {
     restrictAccess(file, "rw-------");
   }
 
+  /** Like {@link #writeFile}, for an executable file. It creates the missing directories. */
+  void writeProgram(String name, byte[] content) throws IOException {
+    Path relativePath = Path.of(name);
+    for (int count = 1; count < relativePath.getNameCount(); count++) {
+      Path parent = resolveLocalPath(relativePath.subpath(0, count).toString());
+      if (!Files.exists(parent)) {
+        restrictAccess(Files.createDirectory(parent), "rwx------");
+      }
+    }
+    Path file = resolveLocalPath(name);
+    DurableFiles.replace(file, content);
+    restrictAccess(file, "rwx------");
+  }
+
   /** Deletes the file or directory {@code name}, if it exists. */
   public void deleteRecursively(String name) throws IOException {
     IoUtil.delete(resolveLocalPath(name).toFile(), false);

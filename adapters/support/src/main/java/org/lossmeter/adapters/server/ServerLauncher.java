@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.agrona.IoUtil;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
@@ -32,6 +33,7 @@ public final class ServerLauncher implements NodeLauncher {
   private final Map<String, ServerDirectory> directories = new ConcurrentHashMap<>();
   private final Map<String, UnaryOperator<List<String>>> networkWrappers =
       new ConcurrentHashMap<>();
+  private @Nullable ToolSupervisor tool;
 
   /** The first parameter is unused, and remains for adapters that were written for 0.3.0. */
   public ServerLauncher(DatabaseAdapter adapter, ServerSetup setup) {
@@ -51,7 +53,12 @@ public final class ServerLauncher implements NodeLauncher {
       directory.writeFile(ServerDirectory.CERTIFICATE_FILE, certificate.certificate());
       directory.writeFile(ServerDirectory.KEY_FILE, certificate.privateKey());
     }
-    List<String> command = setup.prepareServer(node, directory);
+    boolean runsTool = node.plan().settings().failover().hasCommandManager();
+    boolean runsServer = !runsTool || node.plan().getProcess(node.name()).role() == Role.DATABASE;
+    List<String> command = runsServer ? setup.prepareServer(node, directory) : List.of();
+    if (runsTool) {
+      command = getTool(node).prepareCommand(node, directory, command);
+    }
     if (node.incarnation() == 1) {
       // A power cut must not take the installation with it.
       directory.syncVolume();
@@ -59,8 +66,13 @@ public final class ServerLauncher implements NodeLauncher {
     return new LaunchCommand.Native(
         directory.wrapCommand(command),
         Map.of(),
-        setup.findSupervisorPatterns(node),
-        setup.shutsDownOnInterrupt(node));
+        runsTool ? ToolSupervisor.PATTERNS : setup.findSupervisorPatterns(node),
+        runsServer && setup.shutsDownOnInterrupt(node));
+  }
+
+  /** See {@link CommandTool#setUpProcess}. */
+  void setUpTool(ProcessConfiguration process) throws IOException {
+    getTool(process).setUpProcess(process, getDirectory(process), getNetworkWrapper(process));
   }
 
   @Override
@@ -114,6 +126,7 @@ public final class ServerLauncher implements NodeLauncher {
     boolean hadFiles = !directory.listFiles("", ".*").isEmpty();
     setup.releaseResources(directory);
     if (snapshot == null) {
+      directory.deleteRecursively(CommandTool.DIRECTORY);
       Erasure.eraseData(setup, node, directory);
     } else {
       directory.deleteContent();
@@ -127,8 +140,16 @@ public final class ServerLauncher implements NodeLauncher {
   @Override
   public void restoreNode(RestoreRequest request) throws IOException {
     ServerDirectory directory = attachDirectory(request.node());
-    setup.restoreServer(request, directory);
-    directory.setDamaged(false);
+    IORunnable restore =
+        () -> {
+          setup.restoreServer(request, directory);
+          directory.setDamaged(false);
+        };
+    if (request.node().plan().settings().failover().hasCommandManager()) {
+      getTool(request.node()).restoreNode(request, directory, restore);
+    } else {
+      restore.run();
+    }
   }
 
   @Override
@@ -161,12 +182,22 @@ public final class ServerLauncher implements NodeLauncher {
             Path.of(node.runtimeDirectory()),
             Objects.requireNonNull(Path.of(node.dataDirectory()).getParent()),
             process.number());
-    UnaryOperator<List<String>> wrapper =
-        networkWrappers.getOrDefault(node.name(), UnaryOperator.identity());
+    UnaryOperator<List<String>> wrapper = getNetworkWrapper(node);
     return new ServerDirectory(
         dataDirectory.resolve("server"),
         (backingDirectory, mountPoint) ->
             Volume.mountDirectory(backingDirectory, mountPoint, controls, wrapper));
+  }
+
+  private UnaryOperator<List<String>> getNetworkWrapper(ProcessConfiguration node) {
+    return networkWrappers.getOrDefault(node.name(), UnaryOperator.identity());
+  }
+
+  private synchronized ToolSupervisor getTool(ProcessConfiguration process) throws IOException {
+    if (tool == null) {
+      tool = new ToolSupervisor(process);
+    }
+    return tool;
   }
 
   private ServerDirectory getDirectory(ProcessConfiguration node) throws IOException {

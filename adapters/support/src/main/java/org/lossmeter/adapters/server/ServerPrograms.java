@@ -19,7 +19,7 @@ public final class ServerPrograms {
   private static final List<String> SUPERVISION_PREFIX =
       List.of("setpriv", "--pdeathsig", "TERM", "timeout", "--verbose", "--kill-after=5s", "120s");
 
-  private static final String SYSTEM_PATH = "/usr/sbin:/sbin";
+  static final String SYSTEM_PATH = "/usr/sbin:/sbin";
 
   /**
    * The clients' variables describe the user's own servers, and override passwords and addresses.
@@ -91,9 +91,14 @@ public final class ServerPrograms {
    * its output, or throws with its output unless it exits with code 0.
    */
   public static String runProgram(List<String> command) throws IOException {
+    return runProgram(command, command.toString());
+  }
+
+  /** {@code description} replaces {@code command} in the exception's message. */
+  static String runProgram(List<String> command, String description) throws IOException {
     return Commands.runProcess(
         createBuilder(Stream.concat(SUPERVISION_PREFIX.stream(), command.stream()).toList()),
-        command.toString());
+        description);
   }
 
   /**

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.ConnectionFailures;
+import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.recording.history.ProbeReply;
 import org.lossmeter.settings.AttemptPlan;
 
@@ -62,7 +63,7 @@ final class SqlAdmissionProbe implements AdmissionProbe {
     this.sockets = new DriverConnection(socketFactory);
     this.loop = loop;
     this.table = ProbeTable.forAttempt(plan.attemptId());
-    this.pooled = plan.settings().database().endpoint() != null;
+    this.pooled = NodeResolver.isNeeded(plan.settings());
   }
 
   @Override

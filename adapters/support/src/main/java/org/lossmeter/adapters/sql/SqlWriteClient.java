@@ -131,7 +131,7 @@ public final class SqlWriteClient implements WriteClient {
 
   private String locateNode(String peer, SqlSession session) throws SQLException, IOException {
     AttemptPlan plan = dialer.getPlan();
-    if (plan.settings().database().endpoint() != null) {
+    if (NodeResolver.isNeeded(plan.settings())) {
       return resolveIdentity(dialect.queryServerIdentity(session));
     }
     if (plan.getProcess(peer).role() == Role.DATABASE) {

@@ -18,6 +18,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.ClientTls;
+import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.settings.TrialSettings;
@@ -189,7 +190,7 @@ final class SqlWriteConnection implements WriteConnection {
           new NodeTracker(
               session,
               dialect,
-              settings.database().endpoint() == null ? null : resolver,
+              NodeResolver.isNeeded(settings) ? resolver : null,
               ackGaps,
               settings,
               firstOrigin);

@@ -218,6 +218,7 @@ public final class ServerCluster implements AfterEachCallback {
             List.of(),
             Map.of(),
             Map.of(),
+            Map.of(),
             Map.of()));
   }
 

@@ -42,6 +42,12 @@ public record ServerObservation(
   /** The same for the program and statements of {@code load.application}. */
   public static final String APPLICATION_DIGEST = "load_application_sha256";
 
+  /** The setting that holds the digest of {@code failover.tool}. Absent if there is none. */
+  public static final String TOOL_DIGEST = "failover_tool_sha256";
+
+  /** The setting that holds the version which that tool printed. Absent if there is none. */
+  public static final String TOOL_VERSION = "failover_tool_version";
+
   private static final String CHANGE_PREFIX = ", but ";
   private static final String STEP_PREFIX = " during step ";
 

@@ -6,14 +6,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.LocalTool;
 import org.lossmeter.adapter.ProbeDataCleaner;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
+import org.lossmeter.common.Polling;
 import org.lossmeter.control.FinalRows;
 import org.lossmeter.recording.ApplicationRows;
 import org.lossmeter.recording.ClientSlots;
@@ -28,6 +31,7 @@ public record DatabaseAccess(
     Map<String, ManagedProcess> processes,
     LongAdder deliveryCount,
     Set<RestoreObservation> restoreObservations) {
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(2);
 
   /** A cursor must fit into an RPC message. */
@@ -104,6 +108,22 @@ public record DatabaseAccess(
       String cursor = reader.takeCursor(primary, previousCursor);
       return cursor.length() <= MAX_CURSOR_LENGTH ? cursor : RowReader.NO_CURSOR;
     }
+  }
+
+  /** See {@link LocalTool#setUpProcess}. */
+  public void setUpFailoverTool(String name) throws IOException {
+    ManagedProcess process = processes.get(name);
+    if (process == null
+        || !process.getRole().isUnderTest()
+        || !(Adapters.findFailoverTool(context.plan().settings()) instanceof LocalTool tool)) {
+      throw new IOException(name + " runs no failover.tool on this agent");
+    }
+    Polling.awaitCondition(
+        "the start of " + name,
+        START_TIMEOUT,
+        IOException::new,
+        () -> process.findRunning().isPresent());
+    tool.setUpProcess(process.getConfiguration(), process.getNodeLauncher());
   }
 
   public void restoreNode(int round, String node, String primary, String cursor)

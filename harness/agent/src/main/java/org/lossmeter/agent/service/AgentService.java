@@ -429,6 +429,11 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Void> setUpFailoverTool(String attemptId, String process) {
+    return runAsync(() -> getDeployment(attemptId).getDatabase().setUpFailoverTool(process));
+  }
+
+  @Override
   public CompletableFuture<Void> restoreNode(
       String attemptId, int round, String node, String primary, String cursor) {
     return runAsync(

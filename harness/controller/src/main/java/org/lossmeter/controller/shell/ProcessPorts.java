@@ -69,6 +69,7 @@ public final class ProcessPorts {
                 observer,
                 manager,
                 new ServerInspection(plan, agents, adapterContext.localConfiguration()),
+                new ToolSetup(plan, agents),
                 thread.getLoop())),
         agent ->
             thread.confineReplies(

@@ -15,13 +15,16 @@ final class RemoteCluster implements ClusterPort {
   private final ClusterObserver observer;
   private final ManagerClient manager;
   private final ServerInspection inspection;
+  private final ToolSetup toolSetup;
   private final EventLoop loop;
 
   RemoteCluster(
       ClusterObserver observer,
       ManagerClient manager,
       ServerInspection inspection,
+      ToolSetup toolSetup,
       EventLoop loop) {
+    this.toolSetup = toolSetup;
     this.loop = loop;
     this.inspection = inspection;
     this.observer = observer;
@@ -33,6 +36,7 @@ final class RemoteCluster implements ClusterPort {
     return BlockingTasks.runAsync(
         () -> {
           observer.initializeCluster();
+          toolSetup.setUpProcesses(observer);
           manager.startMonitoring();
         });
   }

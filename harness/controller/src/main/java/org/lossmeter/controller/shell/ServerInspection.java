@@ -24,6 +24,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.ToolDefinition;
 import org.lossmeter.settings.UserSql;
 import org.lossmeter.settings.action.ServerActions;
 
@@ -82,6 +83,14 @@ final class ServerInspection {
       }
     }
     settings.putAll(loadDigests);
+    // Each agent has compared its own entry with this one.
+    ToolDefinition tool = plan.settings().failover().definition();
+    if (tool != null) {
+      settings.put(ServerObservation.TOOL_DIGEST, tool.sha256());
+      if (!tool.version().isEmpty()) {
+        settings.put(ServerObservation.TOOL_VERSION, tool.version());
+      }
+    }
     return server
         .withSettings(settings)
         .withMissingInputs(inspection.missingInputs())

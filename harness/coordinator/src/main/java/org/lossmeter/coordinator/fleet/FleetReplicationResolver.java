@@ -36,6 +36,7 @@ public final class FleetReplicationResolver implements ReplicationResolver {
     DatabaseSettings database = settings.database();
     if (database.configuration() == null
         && database.cluster() == null
+        && settings.failover().tool() == null
         && database.settings().isEmpty()
         && settings.replication().waitCount() == null) {
       return NONE.resolveReplication(settings);

@@ -84,7 +84,7 @@ public final class RecordedSettings {
           .add("ack_point=" + settings.at("/replication/ack_point").asText("unknown"));
     }
     String manager = settings.at("/failover/manager").asText("unknown");
-    description.add("manager=" + manager);
+    description.add("manager=" + settings.at("/failover/tool").asText(manager));
     boolean ownManager = manager.equals(ManagerType.BUILTIN.name());
     flattenSettings(settings)
         .forEach(

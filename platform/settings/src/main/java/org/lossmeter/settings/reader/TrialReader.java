@@ -46,9 +46,13 @@ public final class TrialReader {
     TrialSettings stated = readWithReplication(layer, cores, defaultSeed, null);
     ReplicationResolver.Resolution resolution = resolver.resolveReplication(stated);
     TrialSettings resolved = applyResolution(layer, cores, defaultSeed, stated, resolution);
-    TrialSettings observed = resolved.withDatabase(resolved.database().withObserved(resolution));
+    TrialSettings observed =
+        resolved
+            .withDatabase(resolved.database().withObserved(resolution))
+            .withFailover(resolved.failover().withDefinition(resolution.tool()));
     if (!observed.failover().equals(stated.failover())) {
-      // The first inspection could not check the timeouts that derive from its own result.
+      // The first inspection could not check the timeouts and processes that derive from its own
+      // result.
       resolver.resolveReplication(observed);
     }
     return observed;
@@ -204,6 +208,24 @@ public final class TrialReader {
   private static ManagerType readManager(Section section, DatabaseSettings database) {
     List<ManagerType> managers = database.resolveType().listManagerTypes();
     Optional<Value> value = section.findValue("failover.manager");
+    Optional<Value> tool = section.findValue("failover.tool");
+    boolean statesCommand =
+        value.filter(name -> name.isWord(ManagerType.COMMAND.name())).isPresent();
+    if (tool.isPresent()) {
+      if (!managers.contains(ManagerType.COMMAND)) {
+        throw tool.get().createError("is not supported for database.type " + database.type());
+      }
+      if (value.isPresent() && !statesCommand) {
+        throw tool.get().createError("needs failover.manager: command");
+      }
+      return ManagerType.COMMAND;
+    }
+    if (statesCommand && managers.contains(ManagerType.COMMAND)) {
+      throw value
+          .get()
+          .createError(
+              "is command, which needs failover.tool, the name of an entry in failover_tools");
+    }
     if (value.isPresent()) {
       return managers.stream()
           .filter(manager -> manager.name().equals(value.get().asLabel()))
@@ -231,7 +253,7 @@ public final class TrialReader {
     ManagerType manager = readManager(section, database);
     Optional<Duration> givenDeadline = section.findDuration("failover.deadline", "1s", "1h");
     Duration defaultDetection =
-        manager.equals(ManagerType.EXTERNAL)
+        (manager.equals(ManagerType.EXTERNAL) || manager.equals(ManagerType.COMMAND))
             ? givenDeadline
                 .filter(limit -> limit.compareTo(manager.detectionTimeout()) <= 0)
                 .map(limit -> limit.dividedBy(2))
@@ -254,6 +276,8 @@ public final class TrialReader {
           .createMismatch(
               "more than failover.detection_timeout, which is " + Durations.format(detection));
     }
+    // Recorded settings contain this observation. The resolver repeats it.
+    section.ignoreNames("failover.definition");
     boolean hasFault =
         section.findValue("fault.type").filter(type -> type.isWord("none")).isEmpty();
     return new FailoverSettings(
@@ -270,7 +294,9 @@ public final class TrialReader {
             .map(
                 settleTime ->
                     hasFault ? FailoverSettings.raiseSettleTime(settleTime, detection) : settleTime)
-            .orElse(FailoverSettings.raiseSettleTime(Duration.ZERO, detection)));
+            .orElse(FailoverSettings.raiseSettleTime(Duration.ZERO, detection)),
+        section.findValue("failover.tool").map(Value::asName).orElse(null),
+        /* definition= */ null);
   }
 
   private static LedgerSettings readLedger(Section section) {

@@ -20,6 +20,10 @@ public record ManagerType(
   public static final ManagerType BUILTIN =
       new ManagerType("builtin", Duration.ofSeconds(3), true, Set.of());
 
+  /** The programs of {@code failover.tool}. Few tools check the primary's disk. */
+  public static final ManagerType COMMAND =
+      new ManagerType("command", Duration.ofSeconds(30), false, Set.of("disk-stall"));
+
   /** The user's own tool or hook. It is assumed to be as slow as the common 30 s leader lease. */
   public static final ManagerType EXTERNAL =
       new ManagerType("external", Duration.ofSeconds(30), false, Set.of());

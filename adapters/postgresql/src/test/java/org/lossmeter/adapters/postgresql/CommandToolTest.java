@@ -1,0 +1,156 @@
+package org.lossmeter.adapters.postgresql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.LocalTool;
+import org.lossmeter.common.Json;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationResolver;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.ToolDefinition;
+import org.lossmeter.settings.TrialSettings;
+
+/** What {@code failover.tool} makes of an entry in {@code failover_tools}, without a server. */
+class CommandToolTest {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    for (String name : List.of("postgres", "daemon")) {
+      assertThat(
+              Files.writeString(directory.resolve(name), "#!/bin/sh\n")
+                  .toFile()
+                  .setExecutable(true))
+          .isTrue();
+    }
+    for (String name : List.of("script.sh", "listed.conf", "absolute.conf", "version")) {
+      Files.writeString(directory.resolve(name), "1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {start: ./daemon}                     | ''
+          {monitor: ./daemon}                   | failover-manager
+          {start: ./daemon, router: ./daemon}   | router-1 router-2
+          {monitor: ./daemon, router: ./daemon} | failover-manager router-1 router-2
+          """)
+  void topologyHasOnlyTheProcessesOfTheEntry(String entry, String expectedNames)
+      throws IOException {
+    TrialSettings settings = loadSettings(entry, "load.workers=2");
+
+    assertThat(String.join(" ", settings.describeTopology().listNames(Role.FAILOVER_MANAGER)))
+        .isEqualTo(expectedNames);
+    assertThat(settings.conditions().usesNamespaces()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"daemon", "script.sh", "listed.conf", "absolute.conf", "version"})
+  void digestCoversEveryFileAndTheVersion(String name) throws IOException {
+    String entry =
+        "{start: ./daemon, setup: [sh, script.sh, '%s'], files: listed.conf, version: [sh, -c, 'cat version']}"
+            .formatted(directory.resolve("absolute.conf"));
+    ToolDefinition original = loadSettings(entry).failover().definition();
+    assertThat(loadSettings(entry).failover().definition()).isEqualTo(original);
+
+    Files.writeString(directory.resolve(name), "2");
+
+    assertThat(loadSettings(entry).failover().definition().sha256())
+        .isNotEqualTo(original.sha256());
+  }
+
+  @Test
+  void digestCoversArgumentsWhichTheSettingsOmit() throws IOException {
+    List<String> digests = new ArrayList<>();
+    for (String entry :
+        List.of(
+            "{start: [./daemon, --secret=1]}",
+            "{start: [./daemon, --secret=2]}",
+            "{monitor: [./daemon, --secret=2]}",
+            "{monitor: [./daemon, --secret=2], server_arguments: --secret=3}")) {
+      TrialSettings settings = loadSettings(entry);
+      assertThat(Json.getMapper().writeValueAsString(settings)).doesNotContain("secret", "daemon");
+      digests.add(settings.failover().definition().sha256());
+    }
+
+    assertThat(digests).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {router: ./daemon}                | seed=1 | needs start, a daemon beside each server, or monitor
+          {start: ./daemon --fast}          | seed=1 | must be a list of a program and its arguments
+          {start: ./daemon, rejion: a}      | seed=1 | rejoin
+          {start: no-such-daemon}           | seed=1 | which is not on PATH; write ./no-such-daemon
+          {start: ./script.sh}              | seed=1 | which is not an executable file
+          {start: ./daemon, files: absent}  | seed=1 | failover_tools.ours.files has absent, which is not a file
+          {start: ./daemon, version: 'false'} | seed=1 | failover_tools.ours.version exited with code 1
+          {start: ./daemon} | failover.tool=theirs     | the failover_tools in --local-config are [ours]
+          {start: ./daemon} | failover.manager=builtin | needs failover.manager: command
+          {start: ./daemon} | conditions.network=proxy | needs conditions.network: namespace
+          {start: ./daemon} | fault.type=switchover    | switchover
+          {start: ./daemon} | fault.steps={action: link-stall, target: primary, peers: failover-manager} | selector "failover-manager"
+          """)
+  void refusesAnEntryOrSettingThatCannotRun(String entry, String override, String expectedMessage) {
+    assertThatThrownBy(() -> Adapters.validateSettings(loadSettings(entry, override)))
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesTheManagerWithoutATool() {
+    assertThatThrownBy(
+            () ->
+                SettingsLoader.load(
+                    null, List.of("database.type=postgresql", "failover.manager=command"), 8))
+        .hasMessageContaining("needs failover.tool");
+  }
+
+  private TrialSettings loadSettings(String entry, String... overrides) throws IOException {
+    LocalConfiguration machine =
+        LocalConfiguration.load(
+            Files.writeString(
+                directory.resolve("local.yaml"),
+                "binary_directories: {postgresql: .}\nfailover_tools: {ours: " + entry + "}"));
+    List<String> settings = new ArrayList<>(List.of("database.type=postgresql"));
+    settings.addAll(List.of(overrides));
+    if (settings.stream().noneMatch(setting -> setting.startsWith("failover.tool="))) {
+      settings.add("failover.tool=ours");
+    }
+    return SettingsLoader.load(
+        null,
+        settings,
+        8,
+        stated -> {
+          LocalTool tool = (LocalTool) Adapters.findFailoverTool(stated);
+          return new ReplicationResolver.Resolution(
+              stated.replication(),
+              null,
+              null,
+              null,
+              List.of(),
+              Uncheck.get(() -> tool.inspectDefinition(stated, machine)));
+        });
+  }
+}
