@@ -61,6 +61,9 @@ runs on a 32-core machine that was overloaded. The figures for round 10 include 
 | The rules on the whole history, which now run once, at the end | 82 (57 to 106) | 435 (271 to 578) | 4,608 (4,191 to 6,169) |
 | The controller's selection of the round's writes and rows | 2.8 (2.7 to 5.4) | 14 (13 to 14) | 82 (67 to 82) |
 
+The controller's share grew because a range set is decoded from its start, and every earlier origin was searched. An index entry per 128 ranges, a union that copies the encoded
+words, and a search from the latest origin together gave 1.9, 7.8 and 1.7 ms, against 2.3, 7.2 and 62 ms beside them, in one run each on a loaded machine.
+
 The benchmark also showed that the rules on the whole history were quadratic. At round 1,000 they took 160 s, in one run. Carrying the counted
 writes from round to round gave 28 s, and no longer intersecting each read with all absent writes gave 4.6 s.
 

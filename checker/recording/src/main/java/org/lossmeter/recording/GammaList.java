@@ -31,6 +31,17 @@ final class GammaList {
     bitCount = position + lowBitCount + 1;
   }
 
+  long getBitCount() {
+    return bitCount;
+  }
+
+  GammaList copy() {
+    GammaList copy = new GammaList();
+    copy.words = words.clone();
+    copy.bitCount = bitCount;
+    return copy;
+  }
+
   Reader openReader() {
     return new Reader();
   }
@@ -51,6 +62,11 @@ final class GammaList {
   /** Reads the values in order. The caller knows how many there are. */
   final class Reader {
     private long position;
+
+    /** {@code bitPosition} is an earlier result of {@link #getBitCount}. */
+    void seek(long bitPosition) {
+      position = bitPosition;
+    }
 
     long readNext() {
       int lowBitCount = Long.numberOfTrailingZeros(readWindow(position));

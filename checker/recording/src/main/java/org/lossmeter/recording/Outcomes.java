@@ -1,5 +1,6 @@
 package org.lossmeter.recording;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,6 +32,9 @@ public final class Outcomes {
   private final IdentitySet issued = new IdentitySet();
   private final Map<Group, IdentitySet> groups = new HashMap<>();
   private final SortedMap<AckOrigin, IdentitySet> acksByOrigin = new TreeMap<>();
+
+  /** The keys of {@link #acksByOrigin}, in the order of their addition. */
+  private final List<AckOrigin> origins = new ArrayList<>();
 
   /**
    * Records the outcome of sequence numbers {@code first} through {@code last}.
@@ -66,7 +70,7 @@ public final class Outcomes {
    */
   public void addAcks(int clientId, long first, long last, AckOrigin origin) {
     add(clientId, first, last, Outcome.ACKNOWLEDGED, origin.node());
-    acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).add(clientId, first, last);
+    getOrCreateAcks(origin).add(clientId, first, last);
   }
 
   /**
@@ -88,8 +92,7 @@ public final class Outcomes {
             "a write has two origins, or an origin but no ack: node=" + node);
       }
     }
-    acks.forEach(
-        (origin, identities) -> acksByOrigin.merge(origin, identities, IdentitySet::union));
+    acks.forEach((origin, identities) -> getOrCreateAcks(origin).addAll(identities));
   }
 
   /**
@@ -109,9 +112,7 @@ public final class Outcomes {
     other.groups.forEach(
         (group, identities) ->
             groups.computeIfAbsent(group, unused -> new IdentitySet()).addAll(identities));
-    other.acksByOrigin.forEach(
-        (origin, identities) ->
-            acksByOrigin.computeIfAbsent(origin, unused -> new IdentitySet()).addAll(identities));
+    other.acksByOrigin.forEach((origin, identities) -> getOrCreateAcks(origin).addAll(identities));
   }
 
   /**
@@ -125,10 +126,7 @@ public final class Outcomes {
         (group, identities) ->
             groups.computeIfAbsent(group, unused -> new IdentitySet()).addRanges(identities));
     added.acksByOrigin.forEach(
-        (origin, identities) ->
-            acksByOrigin
-                .computeIfAbsent(origin, unused -> new IdentitySet())
-                .addRanges(identities));
+        (origin, identities) -> getOrCreateAcks(origin).addRanges(identities));
   }
 
   /** Returns a copy that holds only the writes of {@code selection}. */
@@ -138,10 +136,28 @@ public final class Outcomes {
     groups.forEach(
         (group, identities) -> selected.groups.put(group, identities.intersect(selection)));
     selected.groups.values().removeIf(IdentitySet::isEmpty);
-    acksByOrigin.forEach(
-        (origin, identities) -> selected.acksByOrigin.put(origin, identities.intersect(selection)));
-    selected.acksByOrigin.values().removeIf(IdentitySet::isEmpty);
+    long remainingCount =
+        selected.getIdentitiesByNode(Outcome.ACKNOWLEDGED).values().stream()
+            .mapToLong(IdentitySet::getCardinality)
+            .sum();
+    // Each ack has at most one origin, and a selection is usually of the latest writes.
+    for (int index = origins.size() - 1; index >= 0 && remainingCount > 0; index--) {
+      IdentitySet acks = getOrCreateAcks(origins.get(index)).intersect(selection);
+      if (!acks.isEmpty()) {
+        selected.getOrCreateAcks(origins.get(index)).addAll(acks);
+        remainingCount -= acks.getCardinality();
+      }
+    }
     return selected;
+  }
+
+  private IdentitySet getOrCreateAcks(AckOrigin origin) {
+    return acksByOrigin.computeIfAbsent(
+        origin,
+        added -> {
+          origins.add(added);
+          return new IdentitySet();
+        });
   }
 
   /** Returns every write that has an outcome. Callers must not modify the set. */

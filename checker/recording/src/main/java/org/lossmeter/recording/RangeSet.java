@@ -1,5 +1,6 @@
 package org.lossmeter.recording;
 
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -13,14 +14,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A set of non-negative sequence numbers, read as sorted, maximal, inclusive ranges.
  *
- * <p>It stores the lengths of the gaps and ranges in a {@link GammaList}, so it takes at most 1.5
+ * <p>It stores the lengths of the gaps and ranges in a {@link GammaList}, so it takes at most 2
  * bits per sequence number up to its largest member, however many ranges there are. Adding in
  * ascending order takes constant time, and in any other order amortized logarithmic time. Lookups
- * and set operations take linear time. Not thread-safe, even for reading.
+ * and set operations take linear time, but an index skips the ranges that precede the other
+ * operand. Not thread-safe, even for reading.
  */
 public final class RangeSet {
   /** The largest member, chosen so that {@code last + 1} cannot overflow. */
   public static final long MAX_VALUE = Long.MAX_VALUE - 1;
+
+  private static final int INDEX_STRIDE = 128;
+  private static final long[] NO_ENTRIES = {};
 
   /** Consecutive members, both ends inclusive. */
   public record Range(long first, long last) {}
@@ -29,6 +34,11 @@ public final class RangeSet {
   private GammaList lengths = new GammaList();
 
   private long encodedLast = -1;
+
+  /** After every {@link #INDEX_STRIDE} encoded ranges: the last member, and the bit position. */
+  private long[] index = NO_ENTRIES;
+
+  private int indexLength;
 
   /** The highest range is not encoded, because an addition may extend it. */
   private long tailFirst;
@@ -114,6 +124,10 @@ public final class RangeSet {
     RangeSet result = new RangeSet();
     Cursor left = openCursor();
     Cursor right = other.openCursor();
+    if (indexLength > 0 && right.first >= tailFirst) {
+      result.adoptRanges(this, lengths.copy(), index.clone());
+      left.advanceTo(tailLast + 1);
+    }
     while (left.hasNext() || right.hasNext()) {
       Cursor lower = left.first <= right.first ? left : right;
       result.add(lower.first, lower.last);
@@ -131,8 +145,10 @@ public final class RangeSet {
       long first = Math.max(left.first, right.first);
       if (first <= earlier.last) {
         result.add(first, earlier.last);
+        earlier.advance();
+      } else {
+        earlier.advanceTo(first);
       }
-      earlier.advance();
     }
     return result;
   }
@@ -158,11 +174,22 @@ public final class RangeSet {
       lengths.append(tailFirst - encodedLast);
       lengths.append(tailLast - tailFirst + 1);
       encodedLast = tailLast;
+      if (rangeCount % INDEX_STRIDE == 0) {
+        appendIndexEntry();
+      }
     }
     tailFirst = first;
     tailLast = last;
     rangeCount++;
     cardinality += last - first + 1;
+  }
+
+  private void appendIndexEntry() {
+    if (indexLength == index.length) {
+      index = Arrays.copyOf(index, 2 * (1 + indexLength * 3 / 4));
+    }
+    index[indexLength++] = encodedLast;
+    index[indexLength++] = lengths.getBitCount();
   }
 
   /** Each pending set has at most half the ranges of its owner, which limits their nesting. */
@@ -181,13 +208,19 @@ public final class RangeSet {
     if (additions != null) {
       pending = null;
       RangeSet merged = union(additions);
-      lengths = merged.lengths;
-      encodedLast = merged.encodedLast;
-      tailFirst = merged.tailFirst;
-      tailLast = merged.tailLast;
-      rangeCount = merged.rangeCount;
-      cardinality = merged.cardinality;
+      adoptRanges(merged, merged.lengths, merged.index);
     }
+  }
+
+  private void adoptRanges(RangeSet source, GammaList sourceLengths, long[] sourceIndex) {
+    lengths = sourceLengths;
+    index = sourceIndex;
+    indexLength = source.indexLength;
+    encodedLast = source.encodedLast;
+    tailFirst = source.tailFirst;
+    tailLast = source.tailLast;
+    rangeCount = source.rangeCount;
+    cardinality = source.cardinality;
   }
 
   private Cursor openCursor() {
@@ -202,6 +235,7 @@ public final class RangeSet {
     private final GammaList.Reader reader = lengths.openReader();
     private long first;
     private long last = -1;
+    private int indexPosition;
 
     @Override
     public boolean hasNext() {
@@ -225,6 +259,13 @@ public final class RangeSet {
     void advanceTo(long value) {
       if (value > encodedLast) {
         last = Math.max(last, encodedLast);
+      } else {
+        for (; indexPosition < indexLength && index[indexPosition] < value; indexPosition += 2) {
+          if (index[indexPosition] > last) {
+            last = index[indexPosition];
+            reader.seek(index[indexPosition + 1]);
+          }
+        }
       }
       while (last < value) {
         advance();

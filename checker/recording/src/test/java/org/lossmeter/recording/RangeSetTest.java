@@ -51,6 +51,43 @@ class RangeSetTest {
     assertThat(ranges.getRangeCount()).isEqualTo(expected.size());
   }
 
+  /** The sets are large enough for an index, and the right one may follow the left one. */
+  @Property(seed = "13", tries = 300)
+  void matchesBitSetModelWithAnIndex(@ForAll long seed) {
+    Random random = new Random(seed);
+    BitSet leftModel = new BitSet();
+    BitSet rightModel = new BitSet();
+    RangeSet left = generateManyRanges(random, leftModel, 0);
+    RangeSet right =
+        generateManyRanges(
+            random,
+            rightModel,
+            Math.max(0, leftModel.length() + 3 - random.nextInt(1 << random.nextInt(13))));
+    RangeSet union = left.union(right);
+    BitSet unionModel = combineModels(leftModel, rightModel, BitSet::or);
+
+    assertMatches(union, unionModel);
+    assertMatches(union.intersect(right), rightModel);
+    assertMatches(left.intersect(right), combineModels(leftModel, rightModel, BitSet::and));
+    assertMatches(right.subtract(left), combineModels(rightModel, leftModel, BitSet::andNot));
+    assertMatches(left, leftModel);
+    assertThat(IntStream.range(0, unionModel.length() + 2).filter(union::contains).toArray())
+        .isEqualTo(unionModel.stream().toArray());
+  }
+
+  private static RangeSet generateManyRanges(Random random, BitSet model, int start) {
+    RangeSet ranges = new RangeSet();
+    int next = start;
+    for (int remaining = random.nextInt(700); remaining > 0; remaining--) {
+      int first = random.nextInt(50) == 0 ? start + random.nextInt(next - start + 1) : next;
+      int last = first + random.nextInt(3);
+      ranges.add(first, last);
+      model.set(first, last + 1);
+      next = Math.max(next, last + 1 + random.nextInt(random.nextInt(100) == 0 ? 1_500 : 4));
+    }
+    return ranges;
+  }
+
   @Test
   void handlesLargestSequenceNumbers() {
     RangeSet all = RangeSet.of(0, RangeSet.MAX_VALUE);
@@ -93,6 +130,6 @@ class RangeSetTest {
     }
     assertThat(actual.getCardinality()).isEqualTo(expected.cardinality());
     assertThat(IntStream.range(0, 200).filter(actual::contains).toArray())
-        .isEqualTo(expected.stream().toArray());
+        .isEqualTo(expected.stream().filter(value -> value < 200).toArray());
   }
 }
