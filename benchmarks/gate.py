@@ -103,7 +103,7 @@ def main() -> None:
     parser.add_argument("launcher", type=Path)
     parser.add_argument("check", choices=["until-answer", "gate"])
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
-    parser.add_argument("--bound", type=float, default=0.3, help="as a probability")
+    parser.add_argument("--bound", type=float, default=0.6, help="as a probability")
     parser.add_argument("--nights", type=int, default=10)
     arguments = parser.parse_args()
     launcher = str(arguments.launcher.resolve())

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.Phase;
+import org.lossmeter.process.ReadOnlyHttpServer;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
@@ -34,8 +35,9 @@ class MetricsServerTest extends AgentFixture {
           .join();
     }
 
-    try (MetricsServer metrics = new MetricsServer(server, new Endpoint("127.0.0.1", 0))) {
-      URI address = URI.create("http://127.0.0.1:" + metrics.getPort() + "/metrics");
+    try (ReadOnlyHttpServer metrics =
+        ReadOnlyHttpServer.serveMetrics(new Endpoint("127.0.0.1", 0), server::formatMetrics)) {
+      URI address = URI.create("http://" + metrics.getEndpoint() + "/metrics");
 
       assertThat(IOUtils.toString(address, StandardCharsets.UTF_8).lines())
           .contains(

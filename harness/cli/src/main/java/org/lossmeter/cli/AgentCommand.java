@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.AgentServer;
 import org.lossmeter.agent.MachineRequirements;
-import org.lossmeter.agent.MetricsServer;
 import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.process.ReadOnlyHttpServer;
 import org.lossmeter.settings.InventoryLoader;
 import org.lossmeter.settings.LocalConfiguration;
 import picocli.CommandLine.Command;
@@ -101,9 +101,9 @@ final class AgentCommand implements Callable<Integer> {
               EventLoops.createGroup(Runtime.getRuntime().availableProcessors(), "agent"));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(server::close)));
       if (metricsAddress != null) {
-        int port = new MetricsServer(server, metricsAddress).getPort();
-        StandardOutput.printText(
-            "Metrics are at http://" + new Endpoint(metricsAddress.host(), port) + "/metrics.\n");
+        Endpoint endpoint =
+            ReadOnlyHttpServer.serveMetrics(metricsAddress, server::formatMetrics).getEndpoint();
+        StandardOutput.printText("Metrics are at http://" + endpoint + "/metrics.\n");
       }
       StandardOutput.printText("The agent listens on " + server.getEndpoint() + ".\n");
     } catch (BindException e) {

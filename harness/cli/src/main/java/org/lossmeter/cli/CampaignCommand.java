@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.attempt.Cancellation;
@@ -13,10 +14,11 @@ import org.lossmeter.coordinator.campaign.CampaignGoal;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.coordinator.fleet.FleetReplicationResolver;
+import org.lossmeter.coordinator.status.CampaignAlerts;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
 import org.lossmeter.settings.CampaignLoader;
-import org.lossmeter.settings.CampaignSettings;
+import org.lossmeter.settings.LocalConfiguration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
@@ -77,43 +79,53 @@ final class CampaignCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Mixin AnswerOptionsMixin answerOptions;
+  @Mixin MonitoringOptionsMixin monitoringOptions;
+
   @Mixin RunOptionsMixin runOptions;
+
+  /** Null until the campaign has ended. */
+  private @Nullable CampaignResult result;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     runOptions.loadAdapterJars();
+    runOptions.inventory.runsLocalHooks = monitoringOptions.hasHook();
     if (outputDirectory == null && !dryRun) {
       throw new ParameterException(spec.commandLine(), "Missing required option: '--output=DIR'");
     }
     CampaignRequest request = new CampaignRequest(campaignId, resume, answerOptions.excludedIds);
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
     FleetReplicationResolver resolver = runOptions.createReplicationResolver();
-    CampaignSettings settings =
-        CampaignLoader.load(campaignFile, runOptions.getSizingCores(), resolver);
+    Consumer<String> log = spec.commandLine().getErr()::println;
+    CampaignAlerts alerts =
+        monitoringOptions.createAlerts(
+            directory, LocalConfiguration.load(runOptions.localConfigurationFile), log);
     if (dryRun) {
-      createRun(settings, directory, new Cancellation())
+      createRun(resolver, directory, new Cancellation())
           .estimateCampaign()
           .forEach(spec.commandLine().getOut()::println);
       resolver.formatMissingInputs().forEach(spec.commandLine().getOut()::println);
       return ExitCode.OK;
     }
     return ShutdownGuard.runCommand(
-        cancellation ->
-            printResult(
-                createRun(settings, directory, cancellation).runCampaign(request), directory));
+        cancellation -> {
+          CampaignRun run = createRun(resolver, directory, cancellation);
+          monitoringOptions.startMetricsServer(directory, log);
+          alerts.startPolling();
+          result = run.runCampaign(request);
+          ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
+          return answerOptions.decideRecentExitCode(result, Instant.now());
+        },
+        exitCode -> alerts.reportEnd(exitCode, result));
   }
 
   private CampaignRun createRun(
-      CampaignSettings settings, Path directory, Cancellation cancellation) throws IOException {
+      FleetReplicationResolver resolver, Path directory, Cancellation cancellation)
+      throws IOException {
     return new CampaignRun(
-        settings,
+        CampaignLoader.load(campaignFile, runOptions.getSizingCores(), resolver),
         runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
         new CampaignLimits(maxParallel, deadline),
         new CampaignGoal(untilAnswer, answerOptions.parseBound()));
-  }
-
-  private int printResult(CampaignResult result, Path directory) {
-    ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
-    return answerOptions.decideRecentExitCode(result, Instant.now());
   }
 }

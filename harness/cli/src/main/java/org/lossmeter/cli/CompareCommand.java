@@ -77,8 +77,8 @@ final class CompareCommand implements Callable<Integer> {
     for (Operand operand : List.of(Operand.parse(baseline), Operand.parse(candidate))) {
       Path directory = operand.directory();
       CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
-      List<String> problems = new ArrayList<>(SnapshotChecks.verifyResults(directory, snapshot));
-      problems.addAll(SnapshotChecks.listMissingEvidence(directory, snapshot));
+      List<String> problems = new ArrayList<>(snapshot.verifyResults(directory));
+      problems.addAll(snapshot.listMissingEvidence(directory));
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(directory, problems);
       }

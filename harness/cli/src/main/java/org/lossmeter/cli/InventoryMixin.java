@@ -25,6 +25,9 @@ final class InventoryMixin {
       description = "TLS credentials for the inventory's agents, from 'lossmeter credentials'.")
   @Nullable Path credentialsDirectory;
 
+  /** Whether the command itself may run hooks of the local configuration. */
+  boolean runsLocalHooks;
+
   FleetOptions createFleetOptions(@Nullable Path localConfigurationFile) throws IOException {
     if (inventoryFile == null) {
       if (credentialsDirectory != null) {
@@ -34,6 +37,7 @@ final class InventoryMixin {
     }
     LocalConfiguration configuration = LocalConfiguration.load(localConfigurationFile);
     if (localConfigurationFile != null
+        && !(runsLocalHooks && !configuration.hooks().isEmpty())
         && configuration.clusters().isEmpty()
         && configuration.adapterJars().isEmpty()) {
       throw new UsageException(

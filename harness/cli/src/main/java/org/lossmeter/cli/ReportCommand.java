@@ -82,7 +82,7 @@ final class ReportCommand implements Callable<Integer> {
         continue;
       }
       CampaignSnapshot snapshot = CampaignSnapshot.read(directory);
-      List<String> problems = new ArrayList<>(SnapshotChecks.verifyResults(directory, snapshot));
+      List<String> problems = new ArrayList<>(snapshot.verifyResults(directory));
       problems.addAll(snapshot.problems());
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(directory, problems);

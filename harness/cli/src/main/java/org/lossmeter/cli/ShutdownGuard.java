@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import picocli.CommandLine.ExitCode;
 
@@ -27,26 +29,42 @@ final class ShutdownGuard {
   private ShutdownGuard() {}
 
   static int runCommand(CancellableCommand command) throws IOException, InterruptedException {
+    return runCommand(command, exitCode -> {});
+  }
+
+  /** {@code exitListener} must limit its own duration, which no timeout here includes. */
+  static int runCommand(CancellableCommand command, IntConsumer exitListener)
+      throws IOException, InterruptedException {
+    CompletableFuture<Void> listenerEnd = new CompletableFuture<>();
     Cancellation cancellation = new Cancellation();
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     Runnable hook =
         () -> {
-          if (!exitCode.isDone()) {
+          if (!listenerEnd.isDone()) {
             cancellation.cancel("a signal", GRACE_PERIOD);
-            Runtime.getRuntime()
-                .halt(
-                    exitCode
-                        .completeOnTimeout(
-                            ExitCode.SOFTWARE, SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                        .join());
+            exitCode
+                .copy()
+                .orTimeout(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .thenCompose(code -> listenerEnd)
+                .exceptionally(timeout -> null)
+                .join();
+            Runtime.getRuntime().halt(exitCode.getNow(ExitCode.SOFTWARE));
           }
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook, "shutdown"));
     try {
       exitCode.complete(command.execute(cancellation));
       return exitCode.join();
+    } catch (UsageException e) {
+      exitCode.complete(ExitCode.USAGE);
+      throw e;
     } finally {
       exitCode.complete(ExitCode.SOFTWARE);
+      try {
+        exitListener.accept(exitCode.join());
+      } finally {
+        listenerEnd.complete(null);
+      }
     }
   }
 }

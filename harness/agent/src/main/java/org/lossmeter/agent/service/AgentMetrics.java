@@ -1,14 +1,6 @@
 package org.lossmeter.agent.service;
 
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import org.apache.commons.io.function.Uncheck;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
@@ -26,7 +17,7 @@ import org.lossmeter.recording.observation.UnplannedFault;
 
 /** Formats an agent's state for Prometheus. */
 public final class AgentMetrics {
-  private final MetricSnapshots.Builder families = MetricSnapshots.builder();
+  private final MetricFamilies families = new MetricFamilies();
   private final Map<String, AttemptStatus> statuses = new HashMap<>();
 
   private final Map<String, List<RoundFindings>> roundsByAttempt = new HashMap<>();
@@ -47,7 +38,7 @@ public final class AgentMetrics {
                 metrics.roundsByAttempt.put(attemptId, attempt.listRounds());
               }
             });
-    metrics.addFamily("active_attempts", Map.of(Labels.EMPTY, metrics.statuses.size()));
+    metrics.families.addFamily("active_attempts", Map.of(Labels.EMPTY, metrics.statuses.size()));
     metrics.addProgress("writes_sent_total", AttemptProgress::sent);
     metrics.addProgress("writes_acknowledged_total", AttemptProgress::acknowledged);
     metrics.addProgress("ledger_backlog_bytes", AttemptProgress::ledgerBacklogBytes);
@@ -61,9 +52,7 @@ public final class AgentMetrics {
     metrics.addProcesses(
         "process_unplanned_exits_total",
         process -> process.getUnplannedCount(UnplannedFault.Kind.EXITED));
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
-    Uncheck.run(() -> PrometheusTextFormatWriter.create().write(text, metrics.families.build()));
-    return text.toString(StandardCharsets.UTF_8);
+    return metrics.families.formatText();
   }
 
   private void addProgress(String name, Function<AttemptProgress, Number> metric) {
@@ -73,7 +62,7 @@ public final class AgentMetrics {
             Optional.ofNullable(status.progress())
                 .ifPresent(
                     progress -> samples.put(Labels.of("attempt", id), metric.apply(progress))));
-    addFamily(name, samples);
+    families.addFamily(name, samples);
   }
 
   private void addRounds(String name, ToLongFunction<RoundFindings> metric) {
@@ -81,7 +70,7 @@ public final class AgentMetrics {
     roundsByAttempt.forEach(
         (id, rounds) ->
             samples.put(Labels.of("attempt", id), rounds.stream().mapToLong(metric).sum()));
-    addFamily(name, samples);
+    families.addFamily(name, samples);
   }
 
   private void addProcesses(String name, Function<ProcessStatus, Number> metric) {
@@ -95,32 +84,6 @@ public final class AgentMetrics {
                         samples.put(
                             Labels.of("attempt", id, "process", process.name()),
                             metric.apply(process))));
-    addFamily(name, samples);
-  }
-
-  /** A {@code name} that ends in {@code _total} is a counter, and any other a gauge. */
-  private void addFamily(String name, Map<Labels, Number> samples) {
-    String familyName = "lossmeter_" + name.replaceFirst("_total$", "");
-    if (name.endsWith("_total")) {
-      CounterSnapshot.Builder counter = CounterSnapshot.builder().name(familyName);
-      samples.forEach(
-          (labels, value) ->
-              counter.dataPoint(
-                  CounterDataPointSnapshot.builder()
-                      .labels(labels)
-                      .value(value.doubleValue())
-                      .build()));
-      families.metricSnapshot(counter.build());
-    } else {
-      GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(familyName);
-      samples.forEach(
-          (labels, value) ->
-              gauge.dataPoint(
-                  GaugeDataPointSnapshot.builder()
-                      .labels(labels)
-                      .value(value.doubleValue())
-                      .build()));
-      families.metricSnapshot(gauge.build());
-    }
+    families.addFamily(name, samples);
   }
 }

@@ -66,7 +66,7 @@ public final class ProgressText {
         elapsed.toSecondsPart());
   }
 
-  static String formatPhase(Phase phase) {
+  public static String formatPhase(Phase phase) {
     return phase.name().toLowerCase(Locale.ROOT);
   }
 }

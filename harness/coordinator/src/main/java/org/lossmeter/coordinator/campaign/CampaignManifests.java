@@ -27,8 +27,8 @@ import org.lossmeter.result.CampaignSeal;
  * Keeps the copies of one campaign's manifest current: those of the agents, the output directory
  * and the {@link StateDirectory}. Confined to the scheduler's thread.
  */
-final class CampaignManifests {
-  static final String FILE_NAME = "manifest.json";
+public final class CampaignManifests {
+  public static final String FILE_NAME = "manifest.json";
 
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(15);
 

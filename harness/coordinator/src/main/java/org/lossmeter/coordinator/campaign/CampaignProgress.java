@@ -12,6 +12,7 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.coordinator.fleet.MachineStatus;
+import org.lossmeter.report.status.CampaignStatus;
 
 /**
  * The content of {@code progress.json}.
@@ -19,7 +20,8 @@ import org.lossmeter.coordinator.fleet.MachineStatus;
  * @param finishedTrials trials with a conclusive attempt, or with no rerun left
  * @param reachableMachines those that answer heartbeats, are in the inventory and have failed no
  *     operation lately
- * @param unhealthyMachines every machine whose state is not {@code available}
+ * @param machineStatuses one for each machine
+ * @param attempts the same attempts as {@code runningAttempts}, as typed values
  * @param runningAttempts a line of progress by attempt directory
  * @param findings what the rounds of running attempts have found, by attempt directory
  * @param findingVersions the number of files in {@code round-findings} behind each of {@code
@@ -33,7 +35,8 @@ public record CampaignProgress(
     int queuedTrials,
     int machines,
     int reachableMachines,
-    List<MachineStatus> unhealthyMachines,
+    List<MachineStatus> machineStatuses,
+    List<CampaignStatus.RunningAttempt> attempts,
     Map<String, String> runningAttempts,
     Map<String, String> findings,
     Map<String, Integer> findingVersions,
@@ -41,9 +44,10 @@ public record CampaignProgress(
     boolean ended) {
   private static final String FILE_NAME = "progress.json";
 
-  /** Earlier releases wrote no {@code unhealthyMachines} and no {@code findings}. */
+  /** Earlier releases wrote no {@code machineStatuses} and no {@code findings}. */
   public CampaignProgress {
-    unhealthyMachines = Objects.requireNonNullElse(unhealthyMachines, List.of());
+    machineStatuses = Objects.requireNonNullElse(machineStatuses, List.of());
+    attempts = Objects.requireNonNullElse(attempts, List.of());
     findings = Objects.requireNonNullElse(findings, Map.of());
     findingVersions = Objects.requireNonNullElse(findingVersions, Map.of());
   }

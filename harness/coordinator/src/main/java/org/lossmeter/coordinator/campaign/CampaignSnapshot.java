@@ -20,6 +20,7 @@ import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.Verification;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -43,9 +44,17 @@ public record CampaignSnapshot(
     List<String> problems) {
 
   public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
-    boolean running =
-        Files.isReadable(campaignDirectory.resolve(OutputLock.FILE_NAME))
-            && OutputLock.isLocked(campaignDirectory);
+    return read(campaignDirectory, hasCoordinator(campaignDirectory));
+  }
+
+  /** Must not be called by the coordinator itself; see {@link OutputLock#isLocked}. */
+  public static boolean hasCoordinator(Path campaignDirectory) throws IOException {
+    return Files.isReadable(campaignDirectory.resolve(OutputLock.FILE_NAME))
+        && OutputLock.isLocked(campaignDirectory);
+  }
+
+  /** Does not probe the lock, so the coordinator itself may call it. */
+  public static CampaignSnapshot read(Path campaignDirectory, boolean running) throws IOException {
     CampaignResult published = CampaignFiles.read(campaignDirectory);
     Collector collector = new Collector(campaignDirectory, published, running);
     for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
@@ -59,6 +68,24 @@ public record CampaignSnapshot(
         trials.equals(published.trials()) ? published : published.withTrials(trials);
     return new CampaignSnapshot(
         published, result, running, collector.omissions, collector.problems);
+  }
+
+  /**
+   * Returns {@code problems}, and the evidence that this machine knows of and the directory lacks.
+   */
+  public List<String> listMissingEvidence(Path campaignDirectory) throws IOException {
+    List<String> missing = new ArrayList<>(problems);
+    missing.addAll(StaleCopyCheck.listProblems(List.of(campaignDirectory), result.trials()));
+    missing.addAll(StaleCopyCheck.listOmittedFollowUps(result));
+    return missing;
+  }
+
+  /** Checks {@code published} against the recordings, and returns one line for each mismatch. */
+  public List<String> verifyResults(Path campaignDirectory) throws IOException {
+    return (running
+            ? Verification.verifyRunningCampaign(campaignDirectory, published, result)
+            : Verification.verifyWithCache(campaignDirectory, published, result))
+        .problems();
   }
 
   /** Returns the unlisted attempts, and the invalid ones that a coordinator may have reopened. */

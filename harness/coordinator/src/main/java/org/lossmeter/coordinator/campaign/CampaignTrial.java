@@ -57,7 +57,7 @@ public record CampaignTrial(
   private static final char REPEAT_SEPARATOR = '.';
 
   /** Returns the ID of the trial that {@code trialId} repeats, or else {@code trialId}. */
-  static String parseFirstId(String trialId) {
+  public static String parseFirstId(String trialId) {
     int index = trialId.indexOf(REPEAT_SEPARATOR);
     return index < 0 ? trialId : trialId.substring(0, index);
   }

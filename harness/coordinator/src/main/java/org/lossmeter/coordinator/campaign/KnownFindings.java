@@ -27,7 +27,7 @@ import org.lossmeter.rules.campaign.AttemptRules;
  * What any coordinator of a campaign has seen against zero loss, by attempt ID. A result that lacks
  * one of these findings is no answer. No I/O; not thread-safe.
  */
-final class KnownFindings {
+public final class KnownFindings {
   /** Bounds the size of a manifest, which every agent receives after each new finding. */
   private static final int MAX_MANIFEST_FINDING_COUNT = 1_000;
 
@@ -40,7 +40,7 @@ final class KnownFindings {
    */
   private final Set<String> reportedAttemptIds = new HashSet<>();
 
-  static CampaignManifest.Severity assessSeverity(AttemptSummary attempt) {
+  public static CampaignManifest.Severity assessSeverity(AttemptSummary attempt) {
     if (AttemptRules.hasMissingAck(attempt)) {
       return CampaignManifest.Severity.MISSING_ACK;
     }
@@ -52,7 +52,7 @@ final class KnownFindings {
         : CampaignManifest.Severity.NONE;
   }
 
-  static long countLost(AttemptSummary attempt) {
+  public static long countLost(AttemptSummary attempt) {
     return ProfileView.sumLossBounds(attempt).lower();
   }
 

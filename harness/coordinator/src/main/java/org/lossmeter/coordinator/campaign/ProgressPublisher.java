@@ -7,15 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
-import org.lossmeter.coordinator.fleet.MachineStatus;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignSeal;
@@ -150,6 +151,7 @@ final class ProgressPublisher {
       findingVersions.put(
           name, new AttemptDirectory(context.directory().resolve(name)).countSegments());
     }
+    List<CampaignStatus.RunningAttempt> attempts = running.describeAttempts();
     CampaignProgress progress =
         new CampaignProgress(
             queue.countPlannedTrials(),
@@ -157,10 +159,13 @@ final class ProgressPublisher {
             queue.countQueuedTrials(),
             context.getFleet().listAgents().size(),
             context.getFleet().listAvailableMachines().size(),
-            context.getFleet().listMachineStatuses().stream()
-                .filter(status -> status.state() != MachineStatus.State.AVAILABLE)
-                .toList(),
-            running.describeAttempts(),
+            context.getFleet().listMachineStatuses(),
+            attempts,
+            attempts.stream()
+                .collect(
+                    Collectors.toMap(
+                        CampaignStatus.RunningAttempt::directory,
+                        CampaignStatus.RunningAttempt::description)),
             findings,
             findingVersions,
             context.getFleet().getGeneration(),

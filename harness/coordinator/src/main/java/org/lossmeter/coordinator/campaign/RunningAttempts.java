@@ -16,6 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
@@ -27,6 +29,7 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.SummaryCache;
+import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
@@ -72,18 +75,32 @@ final class RunningAttempts implements AutoCloseable {
     return runners.size();
   }
 
-  /** Returns a line of progress for each attempt, by its directory relative to the campaign's. */
-  Map<String, String> describeAttempts() {
-    Map<String, String> descriptions = new TreeMap<>();
-    runners.forEach(
-        (key, runner) ->
-            descriptions.put(
-                key.resolveDirectory(Path.of("")).toString(),
-                ProgressText.formatProgress(runner.getProgress())));
-    return descriptions;
+  List<CampaignStatus.RunningAttempt> describeAttempts() {
+    return runners.entrySet().stream()
+        .map(entry -> describeAttempt(entry.getKey(), entry.getValue().getProgress()))
+        .toList();
   }
 
-  /** Like {@link #describeAttempts}, for the attempts whose rounds have found something. */
+  private CampaignStatus.RunningAttempt describeAttempt(
+      AttemptKey key, @Nullable AttemptProgress progress) {
+    CampaignTrial trial = queue.getTrial(key.trialId());
+    return new CampaignStatus.RunningAttempt(
+        key.resolveDirectory(Path.of("")).toString(),
+        trial.id(),
+        trial.profile(),
+        trial.settings().fault().type(),
+        ProgressText.formatPhase(progress == null ? Phase.SETUP : progress.phase()),
+        progress == null ? 0 : progress.round(),
+        trial.settings().fault().count(),
+        progress == null ? 0 : progress.elapsedMillis(),
+        progress == null ? 0 : progress.sent(),
+        progress == null ? 0 : progress.acknowledged(),
+        ProgressText.formatProgress(progress));
+  }
+
+  /**
+   * Returns a line for each attempt whose rounds have found something, by its relative directory.
+   */
   Map<String, String> describeFindings() {
     Map<String, String> descriptions = new TreeMap<>();
     runners.forEach(

@@ -19,6 +19,8 @@ import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.comparison.CampaignComparison;
 import org.lossmeter.report.comparison.ComparisonView;
+import org.lossmeter.report.status.CampaignStatus;
+import org.lossmeter.report.status.StatusView;
 import org.lossmeter.report.view.CampaignView;
 import org.lossmeter.report.view.FaultResult;
 import org.lossmeter.report.view.RerunCommand;
@@ -64,6 +66,11 @@ public final class HtmlRenderer {
 
   public static String renderComparison(CampaignComparison comparison) {
     return renderTemplate("comparison.jte", Map.of("view", new ComparisonView(comparison)));
+  }
+
+  /** Renders the page of {@code status --serve}, whose server also has its script. */
+  public static String renderStatus(CampaignStatus status) {
+    return renderTemplate("status.jte", Map.of("view", new StatusView(status)));
   }
 
   private static List<Candidate> listCandidates(List<LossBar> bars) {

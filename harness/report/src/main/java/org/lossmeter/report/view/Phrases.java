@@ -156,7 +156,7 @@ public final class Phrases {
     return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
   }
 
-  static String formatProfile(String name, @Nullable Integer variant) {
+  public static String formatProfile(String name, @Nullable Integer variant) {
     return variant == null ? name : name + " (variant " + variant + ")";
   }
 
