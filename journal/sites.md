@@ -1,0 +1,19 @@
+# Sites
+
+## Problem
+
+Semi-sync with one acknowledging replica passes every fault on a flat network. With a replica beside the primary and one far away, the near one confirms every write first, and
+losing that site loses what was under way. No trial could show that, or what the alternative costs in latency.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the latency acts | Real machines per site; the link emulation | The emulation. It already has a fixed latency per link, in the proxies, the namespaces' relay and the workers |
+| Bytes under way at a power cut | Deliver them, as a fiber would; drop them | Dropped. Delivering them would model a site whose uplink outlives it, and hide the lag that distance causes. SIGKILL still delivers them |
+| A fault's target over several rounds | `site:NAME` alone | Also `primary-site`, because the primary moves |
+| Workers in a failed site | Kill them; spare them | Spared. A dead worker's last acks are uncovered, which would widen the bounds of every round. They do share the site's partitions |
+| A site that holds the majority | Require a failover; accept a recovery | A recovery. Refusing to promote is then correct |
+| Unlisted processes | Refuse; a default site; no site | No site, except that every database node needs one. A consensus store then acts as a witness, and the shortest layout is valid for every failover tool |
+
+Sites are part of the digest under which trials are pooled, but not of a profile's fingerprint. A loss under one layout therefore withholds a yes from another layout of the same servers.
