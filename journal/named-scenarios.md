@@ -39,10 +39,10 @@ are separate anyway, so that a change to one component leaves the others' draws,
 | 124,540; 894,762; 6,080,336; 8,512,307; campaign 130,089 | `UnobservedPrimarySimulationTest`, with the hidden restart | The inference rules were removed. The hidden restart fails without the acks' origins |
 | 5,394,683 | `TargetPauseSimulationTest` | Existed before |
 | Campaign 130,488 | `DirectedSimulationTest` | Existed before |
-| 135,663; 2,300,833; 3,158,498 | `successorOnALostMachine…`, `successorThatAnUnfinishedStepCutsOff…` | **Not shown:** both pass with `UnreachableSuccessors` disabled. The freeze before a power cut, which 3,158,498 needed, is gone |
+| 135,663; 2,300,833; 3,158,498 | `formerPrimaryIsNotReadWhileItsSuccessorIsStopped`, `successorOnALostMachine…`, `successorThatAnUnfinishedStepCutsOff…` | Mutant of `UnreachableSuccessors`, for the first. The other two pass with it disabled. The freeze before a power cut, which 3,158,498 needed, is gone |
 | 56,685; 132,805; 153,341 | `stalePrimaryThatRepliesFirst…`, `successorThatMissesPolls…` | **Not shown:** both pass with the rules for intermediate reads disabled |
-| 5,026,094; 5,532,326 | `primaryThatReturnsUnseen…`, `lateMarkerDoesNotVerify…` | **Not shown:** their rules were replaced, and both pass without `UnobservedPrimaries` |
-| 68,983; 69,373; 1,032,673 | `outageBeforeTheLoadsClockStarts…`, `windowAfterAHarnessStall…` | **Not shown.** The first one's mark is the longer window itself |
+| 5,026,094; 5,532,326 | `primaryThatReturnsUnseen…`, `lateMarkerDoesNotVerify…` | The first fails if no primary counts as unverified. **Not shown** for the second: its rule was replaced |
+| 68,983; 69,373; 1,032,673 | `outageBeforeTheLoadsClockStarts…`, `windowAfterAHarnessStall…` | Mutant, for the first. **Not shown** for the second |
 | 3,399,263; 7,314,048 | `findingsOfAMovedController…`, `lossOfTheWorkersEvents…` | **Not shown:** the code was removed |
 | 128,490; 2,206,647; 3,002,314; 3,022,993; 3,060,386; 5,021,966; 5,354,128; 5,523,053; 8,070,021; campaign 103,783 | One scenario each, or one for two | **Not tried:** they were errors of the simulated truth. `GroundTruthTest` covers two |
 
@@ -56,7 +56,13 @@ Stating a situation and varying its timing reached three failures that the rando
 
 **A wrong guess.** Two mutants seemed to be detected by the third scenario. It failed without them too. A mutation test therefore only counts beside a passing scenario.
 
+Fresh random seeds then showed that a controller which took over after the load's end trusted the stopped workers' position. Its clock lost the gap without saying so, and
+a later pause was dated into earlier rounds. `pauseAfterTheLoadIsDatedInNoEarlierRound` has that case and its mutant.
+
 ## The end of a simulated round
 
 The simulated truth ended a round at its restore. In seed 8,560,048 a switchover that had timed out promoted a node between the read and the restore, and the truth charged its
 loss to the finished round. A round now ends at its last read, with every primary of that moment. That also removed a special case for a machine that fails between the two.
+
+`FAILURE_KEEPS_EARLIER_VERDICTS` had used that end too, and so demanded that a failure just after the read's rows leave the round clean. No poll can order the two, and 4 of 7,800 seeds failed.
+It now applies from the decision of the round's result, which precedes the restore that 0.3.0 used.

@@ -11,6 +11,7 @@ import org.lossmeter.common.Timeline;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -206,10 +207,16 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
                                     && isExit(exit, primary.node())));
   }
 
-  /** Returns whether no controller observed the roles for long enough to miss a whole primary. */
+  /**
+   * Returns whether no controller observed the roles for long enough to miss a whole primary. Only
+   * a tool that lossmeter configures is known to wait for {@code failover.detection_timeout}.
+   */
   private boolean hasLongGap() {
+    TrialRecord trial = round.rounds().recording.trial();
     return getHistory().roles.measureLongestGap(round.findStartMillis(), getEndMillis())
-        > round.rounds().recording.trial().findMillis("/failover/detection_timeout").orElse(0L);
+        > (trial.hasExternalManager()
+            ? 0
+            : trial.findMillis("/failover/detection_timeout").orElse(0L));
   }
 
   private long findNextStart(StepObservation step, Predicate<StepObservation> condition) {

@@ -64,6 +64,7 @@ public final class RoundsBuilder {
   int retryCount;
   int electionsPerPromotion = 1;
   boolean requireQuorum;
+  String manager = "builtin";
 
   String endpoint;
   public long effectCount = 1;
@@ -236,6 +237,8 @@ public final class RoundsBuilder {
                         "1s",
                         "detection_timeout",
                         "500ms",
+                        "manager",
+                        manager,
                         "require_quorum",
                         requireQuorum),
                     "fault",

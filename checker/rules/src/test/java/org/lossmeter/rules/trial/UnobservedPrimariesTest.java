@@ -102,6 +102,22 @@ class UnobservedPrimariesTest {
     assertThat(rounds.reconcile().rounds().get(1).lossBounds()).isEqualTo(new LossBounds(0, upper));
   }
 
+  /** The gap of 300 ms is shorter than the stated detection timeout. */
+  @ParameterizedTest
+  @CsvSource({"builtin, 0", "external, 41"})
+  void usersToolMayActInAnyGapOfThePolls(String manager, long upper) {
+    RoundsBuilder rounds = new RoundsBuilder(2, 1).addCleanRounds(1);
+    rounds.manager = manager;
+    rounds.sendAcks(1, SECOND, "", rounds.origin.term());
+    rounds.injectFault();
+    rounds.observeRole(RoleObservation.ofGap(5_400, SECOND, false));
+    rounds.observeRole(5_700, SECOND, NodeRole.UNREACHABLE);
+    rounds.roles.removeIf(role -> role.node().equals(SECOND) && role.millis() > 5_700);
+    rounds.observeRole(new RoleObservation(5_800, SECOND, NodeRole.REPLICA, 1, "2", null, false));
+
+    assertThat(rounds.reconcile().rounds().get(1).lossBounds()).isEqualTo(new LossBounds(0, upper));
+  }
+
   /** The adapter names no process. A new connection has an origin without an earlier ack. */
   @ParameterizedTest
   @CsvSource({

@@ -44,7 +44,7 @@ public final class LoadStart {
     return originMillis;
   }
 
-  /** Returns whether a worker knew the position of the load in {@link #recoverPosition}. */
+  /** Returns whether a worker knew the current position of the load in {@link #recoverPosition}. */
   public boolean hasWorkerPosition() {
     return workerPosition;
   }
@@ -54,10 +54,10 @@ public final class LoadStart {
     return workers
         .recoverPosition()
         .thenApply(
-            workerMillis -> {
-              workerPosition = workerMillis > 0;
+            position -> {
+              workerPosition = position.advancing();
               context.log().findRecovered(RATE_CHOICE).ifPresent(this::adoptChoice);
-              return Math.max(workerMillis, context.log().getRecoveredMillis());
+              return Math.max(position.millis(), context.log().getRecoveredMillis());
             });
   }
 

@@ -101,10 +101,15 @@ public final class WorkerGroup {
   }
 
   /**
-   * Adopts the rate schedule of an earlier controller from the workers, and returns their position
-   * in it; 0 if the load has not started.
+   * The workers' position in the rate schedule.
+   *
+   * @param millis 0 if the load has not started
+   * @param advancing whether it includes the time until now, which a stopped worker's does not
    */
-  public CompletableFuture<Long> recoverPosition() {
+  record Position(long millis, boolean advancing) {}
+
+  /** Adopts the rate schedule of an earlier controller from the workers. */
+  CompletableFuture<Position> recoverPosition() {
     return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
         .thenApply(
             replies -> {
@@ -121,9 +126,13 @@ public final class WorkerGroup {
                       .filter(millis -> millis > 0)
                       .min()
                       .orElse(0);
-              return schedule.changes().stream()
-                  .mapToLong(RateSchedule.Change::elapsedMillis)
-                  .reduce(elapsedMillis, Math::max);
+              return new Position(
+                  schedule.changes().stream()
+                      .mapToLong(RateSchedule.Change::elapsedMillis)
+                      .reduce(elapsedMillis, Math::max),
+                  elapsedMillis > 0
+                      && replies.values().stream()
+                          .noneMatch(status -> status.state() == WorkerStatus.State.STOPPED));
             });
   }
 

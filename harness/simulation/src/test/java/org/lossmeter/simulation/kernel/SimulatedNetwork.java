@@ -27,6 +27,13 @@ public final class SimulatedNetwork {
         });
   }
 
+  /** Draws one latency for all messages between two hosts. It must precede their first use. */
+  public void fixLatency(String host, String peer) {
+    long nanos = latencyNanos.applyAsLong(simulator.getRandom("route " + host + " to " + peer));
+    paths.put(new Route(host, peer), new IoPath(simulator, () -> nanos));
+    paths.put(new Route(peer, host), new IoPath(simulator, () -> nanos));
+  }
+
   public void setErrorProbability(double probability) {
     errorProbability = probability;
   }

@@ -13,7 +13,9 @@ import static org.lossmeter.simulation.trial.MachineFailure.Kind.STOPPED_PROCESS
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -103,6 +105,17 @@ class MachineScenarioTest {
         .runUntilReached(
             "no primary was elected before the final read",
             run -> run.streamElectionMillis().noneMatch(millis -> millis < 55_000));
+  }
+
+  /** The stopped workers cannot tell the successor how long no controller ran. */
+  @Test
+  void pauseAfterTheLoadIsDatedInNoEarlierRound() {
+    NamedScenario.createSafePreset("kill-9", 4)
+        .setLayout(Layout.COMPACT)
+        .addMachineFailure(SLOW_AGENT, "controller", 4, Stage.LOAD_END, 23, 21_000)
+        .runUntilReached(
+            "a successor took over after the workers had stopped",
+            run -> run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasRole(NodeRole.UNOBSERVED));
   }
 
   @Test

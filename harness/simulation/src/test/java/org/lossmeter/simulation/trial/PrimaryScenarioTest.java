@@ -130,6 +130,28 @@ class PrimaryScenarioTest {
                     && run.listServingPrimaries().get(1).node().equals("database-2"));
   }
 
+  /** The manager is stopped too, so the former primary is the only one that replies. */
+  @Test
+  void formerPrimaryIsNotReadWhileItsSuccessorIsStopped() {
+    assertThat(
+            new NamedScenario()
+                .setSteps(
+                    """
+                    name: fault, action: link-stall, target: primary, peers: [peers, clients]
+                    action: wait, until: promotion
+                    action: wait, duration: 4s""")
+                .addProcessFailure(
+                    random -> new Scenario.Failure("failover-manager", 7_000, 30_000))
+                .addProcessFailure(random -> new Scenario.Failure("database-2", 7_000, 30_000))
+                .runUntilReached(
+                    "the successor served clients before it was stopped",
+                    run ->
+                        run.listServingPrimaries().size() >= 2
+                            && run.listServingPrimaries().get(1).node().equals("database-2")))
+        .as("the successor's acks are not lost")
+        .allMatch(run -> run.countLost() == 0);
+  }
+
   /** The successor's agent pauses, and so cannot end the stall of its links. */
   @Test
   void successorThatAnUnfinishedStepCutsOffIsAwaited() {

@@ -20,6 +20,7 @@ final class SampleChecker {
   private final TrialResult result;
   private final AttemptEvidence evidence;
   private final List<RoundLoss> losses;
+  private final List<Long> resultNanos;
   private final Supplier<TrialResult> reference;
 
   /** {@code reference} repeats the trial without its machine failures. */
@@ -27,6 +28,7 @@ final class SampleChecker {
       Scenario scenario,
       FailureHistory failures,
       List<RoundLoss> losses,
+      List<Long> resultNanos,
       TrialResult result,
       Supplier<TrialResult> reference) {
     this.scenario = scenario;
@@ -35,6 +37,7 @@ final class SampleChecker {
     this.reference = reference;
     evidence = AttemptRules.assessAttempt(result, null);
     this.losses = losses;
+    this.resultNanos = resultNanos;
   }
 
   void checkSample() {
@@ -89,9 +92,9 @@ final class SampleChecker {
         counted || loss.writeIds().isEmpty(), description);
     TrialInvariant.RESTORE_HIDES_NO_DAMAGE.check(
         counted || !failures.hasRepairedDamage(round.number()), description);
-    // The poll after the final read cannot tell whether a failure preceded that read.
+    // The poll after a read cannot tell whether a failure preceded that read.
     if (round.number() < losses.size()
-        && failures.precedesMachineFailures(loss.endNanos())
+        && failures.precedesMachineFailures(resultNanos.get(round.number() - 1))
         && hasUnplannedFault(round)) {
       List<TrialResult.Round> expected = reference.get().rounds();
       TrialInvariant.FAILURE_KEEPS_EARLIER_VERDICTS.check(

@@ -58,6 +58,30 @@ class ScenarioMutationTest {
                 "countedByRound.subList(countedRoundCount, number)",
                 "countedByRound")),
         describeDefect(
+            PrimaryScenarioTest.class,
+            "formerPrimaryIsNotReadWhileItsSuccessorIsStopped",
+            "LOSS_IS_WITHIN_BOUNDS",
+            new SourceMutant(
+                RULES,
+                "rules.trial.UnreachableSuccessors",
+                "node -> isUnreachable(node, faults)",
+                "node -> false")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "primaryThatReturnsUnseenWithoutOldRowsRaisesTheUpperBound",
+            "ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY",
+            new SourceMutant(
+                RULES,
+                "rules.trial.PrimaryRules",
+                "unverified.stream().distinct().toList()",
+                "List.of()")),
+        describeDefect(
+            LoadScenarioTest.class,
+            "outageBeforeTheLoadsClockStartsCountsInTheFirstWindow",
+            "ZERO_LOSS_NEEDS_LOAD",
+            new SourceMutant(
+                CONTROLLER, "controller.LoadPhase", "context.clock().markLateStart();", "")),
+        describeDefect(
             LoadScenarioTest.class,
             "windowAfterAWorkerStopsAtTheRestoresEndHasItsFullLength",
             "ZERO_LOSS_NEEDS_LOAD",
@@ -93,6 +117,24 @@ class ScenarioMutationTest {
                 "controller.LoadPhase",
                 "context.processWatch().hasSilentAgent()",
                 "false")),
+        describeDefect(
+            MachineScenarioTest.class,
+            "pauseAfterTheLoadIsDatedInNoEarlierRound",
+            "FAILURE_KEEPS_EARLIER_VERDICTS",
+            new SourceMutant(
+                CONTROLLER,
+                "controller.load.LoadStart",
+                "position.advancing()",
+                "position.millis() > 0")),
+        describeDefect(
+            MachineScenarioTest.class,
+            "silentMachineOfTheManagerDuringTheLastFailoverLeavesNoUnresolvedRound",
+            "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            new SourceMutant(
+                CONTROLLER,
+                "controller.RecordingPhase",
+                "read.failure() == null || first == null",
+                "true")),
         describeDefect(
             MachineScenarioTest.class,
             "waitingCommitOfALostWorkerIsNoAnomaly",

@@ -15,6 +15,7 @@ import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.load.WorkerApi;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.simulation.database.SimulatedCluster;
@@ -65,6 +66,12 @@ final class SimulatedDeployment {
     plan.getAgents()
         .forEach(
             agent -> environment.machines().put(agent, new SimulatedMachine(environment, agent)));
+    // A failed ledger machine causes further calls, which must not shift the later calls' draws.
+    cluster.getNetwork().fixLatency(ControllerLinks.CONTROLLER, RECORDING_HOST);
+    plan.getProcesses(Role.LEDGER)
+        .forEach(
+            node ->
+                cluster.getNetwork().fixLatency(ControllerLinks.CONTROLLER, node.agent().host()));
   }
 
   TrialEnvironment getEnvironment() {

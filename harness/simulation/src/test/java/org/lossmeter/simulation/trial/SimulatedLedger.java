@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.lossmeter.common.Json;
 import org.lossmeter.controller.port.LedgerPort;
 import org.lossmeter.controller.port.StoredRows;
@@ -26,6 +27,8 @@ import org.lossmeter.simulation.kernel.Simulator;
 /** A ledger whose nodes act as one process. The ledger simulation checks the protocol behind it. */
 public final class SimulatedLedger implements LedgerPort, Host {
   private final List<byte[]> storedBytes = new ArrayList<>();
+  private final List<Long> resultNanos = new ArrayList<>();
+  private final LongSupplier clockNanos;
 
   /** The host whose links carry the ledger's traffic. */
   static final String HOST = "ledger-1";
@@ -46,6 +49,7 @@ public final class SimulatedLedger implements LedgerPort, Host {
   private boolean sealed;
 
   public SimulatedLedger(Simulator simulator, Duration quorumTimeout) {
+    clockNanos = simulator::getNowNanos;
     this.simulator = simulator;
     majority = new SimulatedProcess(simulator, 0);
     quorumTimeoutNanos = quorumTimeout.toNanos();
@@ -141,6 +145,18 @@ public final class SimulatedLedger implements LedgerPort, Host {
     }
   }
 
+  private byte[] acceptProposal(String key, byte[] proposal) {
+    if (key.endsWith("/result")) {
+      resultNanos.add(clockNanos.getAsLong());
+    }
+    return proposal;
+  }
+
+  /** Returns when the read of each finished round was decided. */
+  List<Long> listResultNanos() {
+    return resultNanos;
+  }
+
   StoredRows storeBytes(byte[] bytes) {
     storedBytes.add(bytes);
     return new StoredRows("values", storedBytes.size() - 1, storedBytes.size());
@@ -191,7 +207,7 @@ public final class SimulatedLedger implements LedgerPort, Host {
   @Override
   public CompletableFuture<byte[]> decideValue(String key, byte[] proposal) {
     return CompletableFuture.supplyAsync(
-        () -> decisions.computeIfAbsent(key, unused -> proposal),
+        () -> decisions.computeIfAbsent(key, unused -> acceptProposal(key, proposal)),
         majority.isRunnable() ? Runnable::run : majority::runTask);
   }
 

@@ -119,7 +119,13 @@ final class TrialSimulation {
     List<RoundLoss> losses = RoundLoss.listLosses(truth, ends);
     new TrialChecker(scenario, truth, primaries, this::replayTrial)
         .checkResult(result, recording, ends, mutation::alterVerdict);
-    new SampleChecker(scenario, failures, losses, result, this::repeatWithoutMachineFailures)
+    new SampleChecker(
+            scenario,
+            failures,
+            losses,
+            environment.ledger().listResultNanos(),
+            result,
+            this::repeatWithoutMachineFailures)
         .checkSample();
     new FindingsChecker(truth, losses, collectSegments()).checkFindings(recording, result);
     return new Summary(
