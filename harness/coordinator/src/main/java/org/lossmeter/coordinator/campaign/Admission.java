@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.fleet.Reservations;
 import org.lossmeter.coordinator.fleet.SlowMachines;
@@ -15,8 +17,10 @@ import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Decides which queued trials start, and where, and derives the machines' health from their
@@ -25,6 +29,9 @@ import org.lossmeter.rules.campaign.AttemptRules;
 final class Admission {
   /** A trial that is degraded on yet more machines has settings that no machine sustains. */
   private static final int MAX_BLAMING_ATTEMPTS = 2;
+
+  /** One or two rounds can fall short by chance. */
+  private static final int SLOW_ROUND_COUNT = 3;
 
   record Start(CampaignTrial trial, Placement placement) {}
 
@@ -76,6 +83,36 @@ final class Admission {
     return starts;
   }
 
+  /**
+   * Returns whether a running attempt should end after its current round, so that another machine
+   * runs the remaining ones.
+   *
+   * @param rounds the attempt's findings so far
+   * @param machines supplies the available machines
+   */
+  boolean shouldMoveAttempt(
+      String trialId,
+      TrialSettings settings,
+      Placement placement,
+      List<RoundFindings> rounds,
+      Supplier<List<MachineLoad>> machines) {
+    List<RoundFindings> finished = rounds.stream().filter(RoundFindings::finished).toList();
+    FailedAttempts failures = failuresByTrialId.get(trialId);
+    // A planned harness fault and an existing cluster would be the same on any machine.
+    if (finished.size() < SLOW_ROUND_COUNT
+        || finished.size() + 1 >= settings.fault().count()
+        || !finished.subList(finished.size() - SLOW_ROUND_COUNT, finished.size()).stream()
+            .allMatch(round -> round.reasons().contains(Reason.UNDER_LOAD))
+        || !settings.harnessFaults().isEmpty()
+        || settings.database().cluster() != null
+        || (failures != null && failures.degradedCount >= MAX_BLAMING_ATTEMPTS)) {
+      return false;
+    }
+    List<Endpoint> dataPathAgents = placement.listDataPathAgents();
+    return machines.get().stream()
+        .anyMatch(machine -> !machine.slow() && !dataPathAgents.contains(machine.agent()));
+  }
+
   void recordCompletion(CampaignTrial trial, Placement placement, AttemptSummary summary) {
     boolean degraded = isDegraded(trial, summary);
     List<Endpoint> dataPathAgents = placement.listDataPathAgents();
@@ -107,17 +144,38 @@ final class Admission {
   }
 
   private List<Start> placePrefix(List<CampaignTrial> trials, List<MachineLoad> machines) {
+    Set<Endpoint> suspectAgents = listSuspectAgents(machines);
     List<Start> starts = new ArrayList<>();
     for (Placement placement :
-        Placer.placeTrials(trials.stream().map(this::estimateDemand).iterator(), machines)) {
+        Placer.placeTrials(
+            trials.stream().map(trial -> estimateDemand(trial, suspectAgents)).iterator(),
+            machines)) {
       starts.add(new Start(trials.get(starts.size()), placement));
     }
     return starts;
   }
 
-  private TrialDemand estimateDemand(CampaignTrial trial) {
+  /**
+   * In a full inventory the slow machines are the only idle ones, so a rerun would fail on one
+   * after another. If most machines were found slow, they had a common cause, and none is suspect.
+   */
+  private static Set<Endpoint> listSuspectAgents(List<MachineLoad> machines) {
+    Set<Endpoint> agents =
+        machines.stream()
+            .filter(machine -> machine.backoffCount() > 0)
+            .map(MachineLoad::agent)
+            .collect(Collectors.toSet());
+    return agents.size() * 2 <= machines.size() ? agents : Set.of();
+  }
+
+  private TrialDemand estimateDemand(CampaignTrial trial, Set<Endpoint> suspectAgents) {
     TrialDemand demand = shapes.estimateShape(trial).demand();
     FailedAttempts failures = failuresByTrialId.get(trial.id());
-    return failures == null ? demand : demand.withAvoidedAgents(failures.avoidedAgents);
+    if (failures == null) {
+      return demand;
+    }
+    Set<Endpoint> avoidedAgents = new HashSet<>(suspectAgents);
+    avoidedAgents.addAll(failures.avoidedAgents);
+    return demand.withAvoidedAgents(avoidedAgents);
   }
 }

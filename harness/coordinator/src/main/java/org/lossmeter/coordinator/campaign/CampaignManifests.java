@@ -6,15 +6,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.JsonFiles;
@@ -36,7 +33,7 @@ public final class CampaignManifests {
   private final TrialQueue queue;
   private final Map<AttemptKey, CampaignManifest.OpenAttempt> openAttempts =
       new TreeMap<>(AttemptKey.ORDER);
-  private final Set<Endpoint> currentAgents = new HashSet<>();
+  private final ManifestRecipients recipients = new ManifestRecipients();
   private CampaignManifest manifest;
   private boolean published;
   private boolean stateFailureLogged;
@@ -117,12 +114,12 @@ public final class CampaignManifests {
     boolean firstStart = queue.listResults().isEmpty() && openAttempts.size() == infos.size();
     if (firstStart && context.identity().hasChosenId() && !context.getFleet().isLocal()) {
       CampaignLookup.requireHalfOfAgents(
-          context.getFleet(), context.identity(), currentAgents.size());
+          context.getFleet(), context.identity(), recipients.countInformedAgents());
     }
     publishUpdate(manifest.withOpen(true));
   }
 
-  /** Sends the manifest to each agent that lacks its current version. */
+  /** Sends the manifest to each agent that needs its current version. */
   void publishManifest() throws IOException {
     publishUpdate(manifest);
   }
@@ -204,13 +201,14 @@ public final class CampaignManifests {
             .build();
     if (!published || !next.equals(manifest)) {
       // A clock that was set back must not make this run's manifests look old.
+      CampaignManifest previous = manifest;
       manifest =
           next.with()
               .generation(Math.max(fleet.getGeneration(), manifest.generation()))
               .sequenceNumber(manifest.sequenceNumber() + 1)
               .build();
       published = true;
-      currentAgents.clear();
+      recipients.recordUpdate(previous, manifest);
       storeLocalCopies();
     }
     if (!fleet.isLocal()) {
@@ -218,11 +216,12 @@ public final class CampaignManifests {
       CampaignManifest agentCopy = manifest.withInventory(List.of());
       Replies<Void> replies =
           fleet.callAgents(
-              fleet.listAgents().stream().filter(agent -> !currentAgents.contains(agent)).toList(),
+              recipients.listRecipients(
+                  fleet.listAgents().stream().filter(agent -> !fleet.isLost(agent)).toList()),
               STORE_TIMEOUT,
               (agent, client) ->
                   client.getApi().storeCampaignManifest(fleet.getGeneration(), agentCopy));
-      currentAgents.addAll(replies.values().keySet());
+      recipients.recordStored(replies.values().keySet());
     }
   }
 

@@ -105,6 +105,7 @@ public final class CampaignScheduler {
       }
       publisher.publishProgress(getElapsed());
       running.cancelStoppedProfiles();
+      running.cancelSlowAttempts(admission);
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
       while (completion.isPresent()) {
         recovery.recordCompletion(completion.get().key());

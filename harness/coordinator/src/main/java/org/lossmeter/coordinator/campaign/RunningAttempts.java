@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionService;
@@ -34,6 +35,7 @@ import org.lossmeter.report.view.Phrases;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.settings.TrialSettings;
 
 /**
  * Runs each attempt on a thread of its own, and holds its reservation meanwhile. Confined to the
@@ -43,9 +45,13 @@ final class RunningAttempts implements AutoCloseable {
   record Completion(
       AttemptKey key, CampaignTrial trial, Placement placement, AttemptSummary summary) {}
 
+  /** What stopping one attempt takes. */
+  private record Handle(TrialSettings settings, Placement placement, Cancellation cancellation) {}
+
   private final CampaignContext context;
   private final TrialQueue queue;
   private final Map<AttemptKey, AttemptRunner> runners = new TreeMap<>(AttemptKey.ORDER);
+  private final Map<AttemptKey, Handle> handles = new HashMap<>();
   private final Map<String, Cancellation> cancellationsByProfile = new HashMap<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final CompletionService<Completion> completions =
@@ -145,6 +151,27 @@ final class RunningAttempts implements AutoCloseable {
     }
   }
 
+  /**
+   * Ends the attempts that {@code admission} moves to other machines after their current rounds.
+   */
+  void cancelSlowAttempts(Admission admission) {
+    handles.forEach(
+        (key, handle) -> {
+          if (!handle.cancellation.isCancelled()
+              && admission.shouldMoveAttempt(
+                  key.trialId(),
+                  handle.settings,
+                  handle.placement,
+                  Objects.requireNonNull(runners.get(key)).listRoundFindings(),
+                  context.getFleet()::listAvailableMachines)) {
+            context.logLine(
+                "%s: the load falls short in every recent round on %s, so other machines run the remaining rounds."
+                    .formatted(key.trialId(), handle.placement.listDataPathAgents()));
+            handle.cancellation.cancel("a slow machine", CampaignLimits.MAX_GRACE_PERIOD);
+          }
+        });
+  }
+
   /** Waits up to {@code timeout} for an attempt to end, and records its result in the queue. */
   Optional<Completion> awaitCompletion(Duration timeout) throws IOException, InterruptedException {
     Future<Completion> future = completions.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
@@ -154,6 +181,7 @@ final class RunningAttempts implements AutoCloseable {
     try {
       Completion completion = future.get();
       runners.remove(completion.key());
+      handles.remove(completion.key());
       recordResult(completion.key(), completion.summary());
       return Optional.of(completion);
     } catch (ExecutionException e) {
@@ -185,8 +213,9 @@ final class RunningAttempts implements AutoCloseable {
     CampaignTrial trial = queue.getTrial(key.trialId());
     boolean lossExpected = trial.expectation() != Expectation.ZERO_LOSS;
     Cancellation cancellation =
-        cancellationsByProfile.computeIfAbsent(
-            trial.profile(), profile -> context.getCancellation().createChild());
+        cancellationsByProfile
+            .computeIfAbsent(trial.profile(), profile -> context.getCancellation().createChild())
+            .createChild();
     AttemptRunner runner =
         new AttemptRunner(
             context.attempts().withCancellation(cancellation).withLogPrefix(key.trialId() + ": "),
@@ -195,6 +224,7 @@ final class RunningAttempts implements AutoCloseable {
             placement);
     Runnable release = context.getFleet().getReservations().reserveResources(placement);
     runners.put(key, runner);
+    handles.put(key, new Handle(info.settings(), placement, cancellation));
     queue.recordStart(key);
 
     completions.submit(

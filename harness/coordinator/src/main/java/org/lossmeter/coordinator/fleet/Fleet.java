@@ -43,8 +43,7 @@ import org.lossmeter.settings.NetworkCapacity;
 
 /** The agents of one run, served by a fixed number of threads. Thread-safe. */
 public final class Fleet implements Closeable {
-  private static final Duration PREFLIGHT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration HANDSHAKE_ALLOWANCE = Duration.ofMillis(30);
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
   private static final int EVENT_LOOP_THREADS = 2;
 
   private final FleetOptions options;
@@ -342,7 +341,7 @@ public final class Fleet implements Closeable {
                             .thenApply(
                                 kept -> kept.stream().allMatch(data -> data.dataBytes() == 0))
                         : CompletableFuture.completedFuture(false))
-            .orTimeout(PREFLIGHT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .orTimeout(LISTING_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
             .exceptionally(failure -> false)
             .join();
     agent.close();
@@ -389,10 +388,8 @@ public final class Fleet implements Closeable {
 
   private void surveyMachines() {
     Replies<MachineInfo> replies =
-        callAgents(
-            listAgents(),
-            PREFLIGHT_TIMEOUT.plus(HANDSHAKE_ALLOWANCE.multipliedBy(listAgents().size())),
-            (agent, client) -> client.getApi().getMachine());
+        Survey.DEFAULT.callAgents(
+            listAgents(), agent -> getMachine(agent).getClient().getApi().getMachine());
     if (replies.values().isEmpty()) {
       throw new UsageException("no agent is usable: " + replies.describeFailures("the preflight"));
     }

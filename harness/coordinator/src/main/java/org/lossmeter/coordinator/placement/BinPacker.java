@@ -43,13 +43,15 @@ final class BinPacker {
                       shouldFill(candidate, trial, group)
                           ? -candidate.utilization
                           : candidate.utilization);
+      Assignment alone = Assignment.EMPTY.addGroup(group, trial.traffic());
       Candidate best = null;
       for (MachineLoad machine : machines) {
         if (!placement.mayAssign(machine.agent(), group)) {
           continue;
         }
         Assignment current = placement.getAssignment(machine.agent());
-        Assignment extended = current.addGroup(group, trial.traffic());
+        Assignment extended =
+            current.processes().isEmpty() ? alone : current.addGroup(group, trial.traffic());
         MachineLoad loaded = machine.withReserved(machine.reserved().plus(extended.resources()));
         Candidate candidate =
             new Candidate(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.MachineInfo;
@@ -17,8 +18,11 @@ import org.lossmeter.coordinator.campaign.Admission.Start;
 import org.lossmeter.coordinator.fleet.Reservations;
 import org.lossmeter.coordinator.fleet.SlowMachines;
 import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Reasons;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.settings.Role;
@@ -34,7 +38,7 @@ class AdmissionTest {
 
   private final List<CampaignTrial> trials =
       CampaignPlanTest.loadPlan(
-              "{faults: [kill-9], repeats: 20, profiles: {a: {}}, settings: {load.clients: 8, load.rate: 300, load.workers: 1, load.duration: 600s}}")
+              "{faults: [kill-9], repeats: 20, profiles: {a: {}}, settings: {load.clients: 8, load.rate: 300, load.workers: 3, load.duration: 600s, fault.count: 12}}")
           .trials();
   private final List<String> logLines = new ArrayList<>();
   private Duration elapsed = Duration.ZERO;
@@ -76,6 +80,21 @@ class AdmissionTest {
       assertThat(starts.get(0).placement().listDataPathAgents()).containsExactly(slowAgent);
       completeAttempt(starts.get(0), DEGRADED);
     }
+  }
+
+  @Test
+  void rerunsWaitRatherThanSwapTwoSlowMachines() {
+    addMachines(7);
+    List<Start> starts = startTrials(trials.subList(0, 7));
+    starts.subList(0, 2).forEach(start -> completeAttempt(start, DEGRADED));
+    elapsed = Duration.ofMinutes(1);
+
+    assertThat(startTrials(trials.subList(0, 2))).isEmpty();
+
+    completeAttempt(starts.get(2), CLEAN);
+    assertThat(startTrials(trials.subList(0, 2)))
+        .extracting(Start::trial)
+        .containsExactly(trials.get(0));
   }
 
   @Test
@@ -125,6 +144,38 @@ class AdmissionTest {
 
     assertThat(agents).doesNotHaveDuplicates();
     assertThat(listMachines()).filteredOn(MachineLoad::slow).hasSize(2);
+  }
+
+  /** Each letter of {@code rounds} is one finished round; u is under_load. */
+  @ParameterizedTest
+  @CsvSource({
+    "7, ccuuu, true",
+    "7, cuuuc, false",
+    "7, uucuu, false",
+    "7, ccccccccuuu, false",
+    "1, ccuuu, false"
+  })
+  void movesAttemptAfterThreeSlowRoundsIfRoundsAndMachinesRemain(
+      int machineCount, String rounds, boolean expected) {
+    addMachines(machineCount);
+    Start start = startTrials(trials.subList(0, 1)).get(0);
+    List<RoundFindings> findings = new ArrayList<>();
+    for (char letter : rounds.toCharArray()) {
+      Reasons reasons = new Reasons();
+      if (letter == 'u') {
+        reasons.addDetail(Reason.UNDER_LOAD, "");
+      }
+      findings.add(reasons.toFindings(findings.size() + 1, /* finished= */ true));
+    }
+
+    assertThat(
+            admission.shouldMoveAttempt(
+                start.trial().id(),
+                start.trial().settings(),
+                start.placement(),
+                findings,
+                this::listMachines))
+        .isEqualTo(expected);
   }
 
   private void addMachines(int count) {

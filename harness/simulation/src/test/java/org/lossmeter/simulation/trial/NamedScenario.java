@@ -126,7 +126,7 @@ final class NamedScenario {
     return reached;
   }
 
-  private Scenario drawScenario(Simulator simulator) {
+  Scenario drawScenario(Simulator simulator) {
     Random random = simulator.getRandom();
     List<String> drawn = new ArrayList<>(overrides);
     String lines = steps.apply(random);

@@ -16,13 +16,17 @@ import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /**
- * Runs three trials for every ten two-core agents, all at once, and prints what that costs the
- * coordinator. {@code -Dagents=1000} gives the full-size measurement.
+ * Runs the night's load on two-core agents, by default three trials for every ten agents, and
+ * prints what that costs the coordinator. benchmarks/many-agents runs it at full size.
  */
 @Tag("extended")
 class ManyAgentsTest {
   private static final int AGENT_COUNT = Integer.getInteger("agents", 50);
-  private static final int TRIAL_COUNT = AGENT_COUNT * 3 / 10;
+  private static final int TRIAL_COUNT = Integer.getInteger("trials", AGENT_COUNT * 3 / 10);
+
+  /** This many trials fit at once. */
+  private static final int CONCURRENT_COUNT = Math.min(TRIAL_COUNT, AGENT_COUNT * 8 / 10);
+
   private static final long MONITORING_MILLIS = AGENT_COUNT * 20L;
 
   @TempDir Path directory;
@@ -30,7 +34,7 @@ class ManyAgentsTest {
   private long phaseStartCpuNanos;
 
   @Test
-  void runsAllTrialsAtOnceAndCountsEachOnce() throws Exception {
+  void runsManyTrialsAtOnceAndCountsEachOnce() throws Exception {
     try (SimulatedFleet fleet = new SimulatedFleet(directory.resolve("fleet"), AGENT_COUNT, 2);
         CampaignFixture fixture = new CampaignFixture(directory, fleet.listOptions())) {
       fixture.writeCampaign(TRIAL_COUNT, 0, "clients: 400, rate: 60000, workers: 2, duration: 3m");
@@ -38,17 +42,22 @@ class ManyAgentsTest {
       LossmeterProcess campaign = fixture.startCampaign("out");
       campaign.awaitStderr("Starting campaign");
       printPhase("preflight", campaign);
-      List<SimulatedController> controllers = fleet.awaitControllers(TRIAL_COUNT);
+      assertThat(campaign.readStderr()).doesNotContain("unreachable");
+      fleet.awaitControllers(CONCURRENT_COUNT);
       printPhase("scheduling", campaign);
       Thread.sleep(MONITORING_MILLIS);
       printPhase("monitoring", campaign);
 
+      printStatusTime(fixture);
+
       // The first trial ends last, so that the coordinator is still alive to be measured.
-      for (SimulatedController controller : controllers.subList(1, TRIAL_COUNT)) {
-        controller.finishAttempt(0);
+      for (int index = 1; index < TRIAL_COUNT; index++) {
+        fleet.awaitControllers(index + 1).get(index).finishAttempt(0);
       }
       campaign.awaitStderr("[" + (TRIAL_COUNT - 1) + "/");
       printPhase("collection", campaign);
+      printStatusTime(fixture);
+      List<SimulatedController> controllers = fleet.awaitControllers(TRIAL_COUNT);
       controllers.get(0).finishAttempt(0);
 
       campaign.awaitExit(0);
@@ -64,6 +73,12 @@ class ManyAgentsTest {
     }
   }
 
+  private static void printStatusTime(CampaignFixture fixture) throws IOException {
+    long startNanos = System.nanoTime();
+    assertThat(fixture.readStatus("out")).startsWith("Running");
+    System.out.printf(Locale.ROOT, "status: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+  }
+
   private void printPhase(String phase, LossmeterProcess campaign) throws IOException {
     long nowNanos = System.nanoTime();
     long cpuNanos = OsProcesses.readCpuNanos(campaign.getHandle());
@@ -71,13 +86,14 @@ class ManyAgentsTest {
         Files.list(Path.of("/proc/" + campaign.getHandle().pid() + "/task"))) {
       System.out.printf(
           Locale.ROOT,
-          "%d agents, %d trials, %s: %.1f s, %.2f cores, %d threads%n",
+          "%d agents, %d trials, %s: %.1f s, %.2f cores, %d threads, peak of %d MB%n",
           AGENT_COUNT,
           TRIAL_COUNT,
           phase,
           (nowNanos - phaseStartNanos) / 1e9,
           (double) (cpuNanos - phaseStartCpuNanos) / (nowNanos - phaseStartNanos),
-          threads.count());
+          threads.count(),
+          OsProcesses.readPeakResidentBytes(campaign.getHandle()) / 1_000_000);
     }
     phaseStartNanos = nowNanos;
     phaseStartCpuNanos = cpuNanos;

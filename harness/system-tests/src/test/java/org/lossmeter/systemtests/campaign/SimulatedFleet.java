@@ -88,7 +88,10 @@ final class SimulatedFleet implements AutoCloseable {
 
   /** Waits until at least {@code count} controllers have started, and returns all, in order. */
   List<SimulatedController> awaitControllers(int count) {
-    await().atMost(Duration.ofMinutes(2)).until(() -> controllers.size() >= count);
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> controllers.size() >= count);
     return List.copyOf(controllers);
   }
 
