@@ -28,6 +28,10 @@ The packet filter still applies stalls, on both halves of a relayed connection, 
 stalled the relay, because a dead sender's delayed bytes otherwise moved into the relay's socket and arrived after the heal. That leaves the bytes which move
 between a power cut's packet drop and the stall. The relay instead aborts a dead node's connections to every host that is cut off, and the router answers later
 packets with a reset, as a rebooted machine would. A power cut remains one change of the filter, which also drops what the relay sends in that node's name.
+On overloaded cores the filter confirmed that change up to 164 ms after the flag, and SIGSTOP does not stop bytes that the relay holds. The relay therefore reads the flag too.
+
+A heal started `ss` for each host and `nft` for each rule's counters. On the same cores that took up to 3.3 s, and the rounds were `fault_interrupted`. It now reads
+`/proc` and asks the running `nft`.
 
 ## Packet loss
 

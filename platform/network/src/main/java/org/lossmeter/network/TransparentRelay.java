@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.channel.Channels;
@@ -45,11 +46,16 @@ public final class TransparentRelay implements LinkControl {
    * Blocks until it listens on {@code address}. Needs {@code CAP_NET_ADMIN} in its namespace.
    *
    * @param latencies returns the minimum one-way delay between two hosts
+   * @param hasPower whether bytes may leave a host
    */
   public TransparentRelay(
-      EventLoop loop, Endpoint address, BiFunction<String, String, Duration> latencies) {
+      EventLoop loop,
+      Endpoint address,
+      BiFunction<String, String, Duration> latencies,
+      Predicate<String> hasPower) {
     this.loop = loop;
     this.latencies = latencies;
+    links.setPowerCheck(hasPower);
     Listeners.createBootstrap(loop)
         .channel(EpollServerSocketChannel.class)
         .option(EpollChannelOption.IP_TRANSPARENT, true)

@@ -67,7 +67,7 @@ public final class PowerCuts {
         .anyMatch(step -> step.action() == Action.POWER_CUT)) {
       BlockingTasks.EXECUTOR.execute(Libc::loadLibrary);
     }
-    network.setPowerCheck(supply.createPowerCheck(numbersByNode));
+    network.setPowerCheck(supply.createPowerCheck(numbersByNode), dataDirectory);
   }
 
   /**

@@ -27,6 +27,7 @@ import org.lossmeter.network.channel.Acceptor;
 import org.lossmeter.network.channel.Channels;
 import org.lossmeter.network.link.Relay;
 import org.lossmeter.process.ControlServer;
+import org.lossmeter.storage.PowerSupply;
 
 /**
  * Lets processes outside the namespaces reach a node at its own address. The agent listens there
@@ -46,8 +47,14 @@ public final class Gateway {
    * What the helper needs besides its directory.
    *
    * @param latencies the one-way delays by client host and server host, where they are not zero
+   * @param dataDirectory contains the {@link PowerSupply}
+   * @param numbersByHost the numbers of the database nodes
    */
-  record Configuration(List<Endpoint> addresses, Map<String, Map<String, Duration>> latencies) {
+  record Configuration(
+      List<Endpoint> addresses,
+      Map<String, Map<String, Duration>> latencies,
+      String dataDirectory,
+      Map<String, Integer> numbersByHost) {
     Duration getLatency(String clientHost, String serverHost) {
       return latencies.getOrDefault(clientHost, Map.of()).getOrDefault(serverHost, Duration.ZERO);
     }
@@ -76,7 +83,9 @@ public final class Gateway {
         new TransparentRelay(
             EventLoops.createGroup(1, "relay").next(),
             Interception.RELAY_ADDRESS,
-            configuration::getLatency);
+            configuration::getLatency,
+            new PowerSupply(Path.of(configuration.dataDirectory))
+                .createPowerCheck(configuration.numbersByHost));
     ControlServer server = new ControlServer(System.in, System.out, relay);
     server.reportReady();
     server.serveUntilEndOfInput();

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
@@ -29,10 +30,12 @@ import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Commands;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Sites;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
+import org.lossmeter.storage.PowerSupply;
 
 /**
  * Runs each node of the system under test in a network namespace, where the kernel applies link
@@ -47,6 +50,7 @@ public final class NamespaceBackend implements NetworkBackend {
   private final Map<Endpoint, Socket> reservations = new ConcurrentHashMap<>();
   private final Gateway gateway = new Gateway();
   private volatile @Nullable RoutedNetwork network;
+  private volatile @Nullable Path powerDirectory;
   private volatile LinkControl linkControl;
 
   /** {@code directory} receives Unix sockets, and must be closed to other users. */
@@ -141,7 +145,11 @@ public final class NamespaceBackend implements NetworkBackend {
           gateway.startRelays(
               created,
               new Gateway.Configuration(
-                  List.copyOf(reservations.keySet()), computeLatencies(plan.settings())),
+                  List.copyOf(reservations.keySet()),
+                  computeLatencies(plan.settings()),
+                  Objects.requireNonNull(powerDirectory).toAbsolutePath().toString(),
+                  plan.getProcesses(Role.DATABASE).stream()
+                      .collect(Collectors.toMap(this::getBindHost, ProcessPlan::number))),
               loop);
       linkControl = new NamespaceLinks(filter, relay, hostsByProcess, hostsByNode);
       // The first change loads classes, for which a power cut has no time.
@@ -182,9 +190,11 @@ public final class NamespaceBackend implements NetworkBackend {
     return linkControl;
   }
 
-  /** No link of the system under test has a proxy. */
+  /** The relay runs in another process, which reads the {@link PowerSupply} itself. */
   @Override
-  public void setPowerCheck(Predicate<String> hasPower) {}
+  public void setPowerCheck(Predicate<String> hasPower, Path supplyDirectory) {
+    powerDirectory = supplyDirectory;
+  }
 
   @Override
   public Optional<CompletableFuture<Void>> dropPackets(List<String> senders) {
@@ -198,7 +208,7 @@ public final class NamespaceBackend implements NetworkBackend {
   @Override
   public void resumeTraffic(List<String> senders) {
     if (linkControl instanceof NamespaceLinks links) {
-      links.getFilter().setSendersDropped(senders, false);
+      links.resumeTraffic(senders);
     }
   }
 
@@ -230,9 +240,8 @@ public final class NamespaceBackend implements NetworkBackend {
       return machineNetwork.acceptsConnections(address);
     }
     try {
-      return getNode(address.host())
-          .runCommand("ss", "-Htln", "sport = :" + address.port())
-          .contains("LISTEN");
+      return TcpSocket.listSockets(getNode(address.host())).stream()
+          .anyMatch(socket -> socket.isListening() && socket.local().port() == address.port());
     } catch (IOException e) {
       return false;
     }

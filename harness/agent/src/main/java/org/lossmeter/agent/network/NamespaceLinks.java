@@ -47,6 +47,13 @@ final class NamespaceLinks implements LinkControl {
     return filter;
   }
 
+  /** Call it once {@code senders} have power again. */
+  void resumeTraffic(List<String> senders) {
+    filter.setSendersDropped(senders, false);
+    // Any removal makes the relay deliver what is due.
+    relay.removeRules("none");
+  }
+
   @Override
   public CompletableFuture<Void> addRule(LinkRule rule) {
     return addRules(List.of(rule));

@@ -1,6 +1,7 @@
 package org.lossmeter.agent.network;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +32,11 @@ public interface NetworkBackend {
    */
   LinkControl getLinkControl();
 
-  /** Gives the link proxies that start later the flag that they read before each delivery. */
-  void setPowerCheck(Predicate<String> hasPower);
+  /**
+   * Gives the link proxies that start later the flag that they read before each delivery. Other
+   * processes find it in {@code supplyDirectory}.
+   */
+  void setPowerCheck(Predicate<String> hasPower, Path supplyDirectory);
 
   /**
    * Makes the kernel drop every packet from {@code senders}, in one step. Returns the confirmation,

@@ -1,6 +1,5 @@
 package org.lossmeter.agent.network;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
-import org.lossmeter.common.Json;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
@@ -74,9 +72,7 @@ final class PacketFilter implements LinkControl {
       add rule ip faults resets ip saddr %2$s ip daddr %1$s reject with tcp reset
       """;
 
-  /** The local and the remote address in a line of ss(8), also if they are mapped to IPv6. */
-  private static final Pattern CONNECTION =
-      Pattern.compile("([\\d.]+)]?:(\\d+) +(?:\\[::ffff:)?([\\d.]+)]?:(\\d+)");
+  private static final Pattern COUNTER = Pattern.compile("counter (\\w+) \\{\\s+packets (\\d+)");
 
   /** One direction between two processes under one rule ID. */
   private record Cut(LinkRule rule, String sender, String receiver, String counterName) {
@@ -182,14 +178,10 @@ final class PacketFilter implements LinkControl {
             .collect(Collectors.toMap(Cut::counterName, cut -> cut));
     List<LinkCount> counts = new ArrayList<>();
     if (!cutsByCounter.isEmpty()) {
-      JsonNode listing =
-          Uncheck.get(
-              () ->
-                  Json.getMapper()
-                      .readTree(network.getRouter().runCommand("nft", "--json", "list counters")));
-      for (JsonNode counter : listing.findValues("counter")) {
-        Cut cut = cutsByCounter.get(counter.required("name").asText());
-        long packetCount = counter.required("packets").asLong();
+      String listing = String.join("\n", exchangeScript("list counters"));
+      for (MatchResult counter : COUNTER.matcher(listing).results().toList()) {
+        Cut cut = cutsByCounter.get(counter.group(1));
+        long packetCount = Long.parseLong(counter.group(2));
         if (cut != null && (packetCount > 0 || connectedCuts.contains(cut))) {
           counts.add(new LinkCount(cut.sender, cut.receiver, packetCount));
         }
@@ -205,13 +197,16 @@ final class PacketFilter implements LinkControl {
     Set<String> cutHosts = host == null ? Set.of() : listCutHosts(host);
     if (host != null && !cutHosts.isEmpty()) {
       runScript(
-          streamSockets(host, "fin-wait-1", "last-ack", "closing")
-              .filter(socket -> cutHosts.contains(socket.group(3)))
+          streamSockets(host)
+              .filter(socket -> socket.isClosing() && cutHosts.contains(socket.remote().host()))
               .map(
                   socket ->
                       "add element ip faults discarded { %s . %s . %s . %s }\n"
                           .formatted(
-                              socket.group(1), socket.group(2), socket.group(3), socket.group(4)))
+                              socket.local().host(),
+                              socket.local().port(),
+                              socket.remote().host(),
+                              socket.remote().port()))
               .collect(Collectors.joining()));
     }
     return CompletableFuture.allOf();
@@ -224,23 +219,24 @@ final class PacketFilter implements LinkControl {
         .collect(Collectors.toSet());
   }
 
-  private Stream<MatchResult> streamSockets(String host, String... states) {
-    String[] command = ("ss -Htn state " + String.join(" state ", states)).split(" ", -1);
-    return CONNECTION
-        .matcher(Uncheck.get(() -> network.getNode(host).runCommand(command)))
-        .results();
+  private Stream<TcpSocket> streamSockets(String host) {
+    return Uncheck.get(() -> TcpSocket.listSockets(network.getNode(host))).stream();
   }
 
   /** A connection that was idle throughout a rule shows in no counter. */
   private void recordConnections(String id) {
     Map<String, List<String>> peerHostsByHost = new HashMap<>();
     for (Cut cut : activeCuts.stream().filter(active -> active.hasRuleId(id)).toList()) {
-      // Either end lists the connection, so a host that is already queried saves a command.
+      // Either end lists the connection, so a host that is already queried saves a read.
       boolean usesSender = !peerHostsByHost.containsKey(hostsByProcess.get(cut.receiver));
       List<String> peerHosts =
           peerHostsByHost.computeIfAbsent(
               hostsByProcess.get(usesSender ? cut.sender : cut.receiver),
-              host -> streamSockets(host, "established").map(socket -> socket.group(3)).toList());
+              host ->
+                  streamSockets(host)
+                      .filter(TcpSocket::isEstablished)
+                      .map(socket -> socket.remote().host())
+                      .toList());
       if (peerHosts.contains(hostsByProcess.get(usesSender ? cut.receiver : cut.sender))) {
         connectedCuts.add(cut);
       }
@@ -282,14 +278,18 @@ final class PacketFilter implements LinkControl {
   /** The kernel applies all commands of {@code script} atomically. */
   private void runScript(String script) {
     if (!script.isEmpty()) {
-      List<String> errors =
-          Uncheck.get(
-              () ->
-                  session.exchangeLines(
-                      script.replace('\n', ';') + "\nlist tables\n", "table ip faults"));
+      List<String> errors = exchangeScript(script);
       if (!errors.isEmpty()) {
         throw new UncheckedIOException(new IOException("nft refused a change: " + errors.get(0)));
       }
     }
+  }
+
+  /** Returns what nft prints for {@code script}. */
+  private List<String> exchangeScript(String script) {
+    return Uncheck.get(
+        () ->
+            session.exchangeLines(
+                script.replace('\n', ';') + "\nlist tables\n", "table ip faults"));
   }
 }

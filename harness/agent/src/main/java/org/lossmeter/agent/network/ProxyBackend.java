@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +77,7 @@ public final class ProxyBackend implements NetworkBackend {
   }
 
   @Override
-  public void setPowerCheck(Predicate<String> hasPower) {
+  public void setPowerCheck(Predicate<String> hasPower, Path supplyDirectory) {
     proxyTable.setPowerCheck(hasPower);
   }
 

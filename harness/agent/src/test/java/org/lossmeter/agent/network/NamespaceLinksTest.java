@@ -34,6 +34,7 @@ import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.storage.PowerSupply;
 
 /** Link rules on a connection that the relay carries, between two real network namespaces. */
 class NamespaceLinksTest {
@@ -118,7 +119,10 @@ class NamespaceLinksTest {
         gateway.startRelays(
             network,
             new Gateway.Configuration(
-                List.of(), Map.of(CLIENT.host(), Map.of(SERVER.host(), LATENCY))),
+                List.of(),
+                Map.of(CLIENT.host(), Map.of(SERVER.host(), LATENCY)),
+                directory.toString(),
+                Map.of(CLIENT.host(), 1)),
             group.next());
     links = new NamespaceLinks(filter, relay, HOSTS_BY_PROCESS, HOSTS_BY_NODE);
     client = startPeer(network, CLIENT);
@@ -218,6 +222,23 @@ class NamespaceLinksTest {
     runCall(server, "send 1");
 
     assertThat(receiveBytes(server, 1, TIMEOUT_MILLIS)).contains("reset");
+  }
+
+  /** The packet filter can be late, so the flag alone must stop the bytes in the relay. */
+  @Test
+  void relayHoldsTheBytesOfANodeWhileItHasNoPower() throws IOException {
+    PowerSupply supply = new PowerSupply(directory);
+    addRule("delay", LinkRule.Kind.DELAY, Duration.ofHours(1), 0, 0);
+    sendHeldByte("delay");
+
+    supply.setPower(List.of(1), false);
+    links.removeRules("delay").join();
+    assertThat(receiveBytes(server, 1, SILENCE_MILLIS)).contains("timed out");
+
+    links.getFilter().setSendersDropped(List.of("client"), true);
+    supply.setPower(List.of(1), true);
+    links.resumeTraffic(List.of("client"));
+    assertThat(receiveBytes(server, 1, TIMEOUT_MILLIS)).isEqualTo("received 1");
   }
 
   @Test
