@@ -17,6 +17,7 @@ import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -130,11 +131,14 @@ public final class AgentGroup {
         .thenApply(unused -> replies);
   }
 
-  /** Tells the coordinator, through the local agent, that a fault step may follow. */
+  /**
+   * Tells the coordinator, through the local agent, that a fault step may follow. A slow agent is
+   * awaited until it is lost, because an abort without a failed machine rules out a yes.
+   */
   public CompletableFuture<Void> recordFaultStart() {
     return timers.callWithRetries(
         "recording the start of the fault",
-        REPLY_TIMEOUT,
+        HarnessFailureRules.AGENT_LEASE,
         () -> timers.awaitReply(getLocalAgent().recordFaultStart(), REPLY_TIMEOUT));
   }
 

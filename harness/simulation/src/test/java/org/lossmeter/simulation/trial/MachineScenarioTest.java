@@ -107,6 +107,16 @@ class MachineScenarioTest {
             run -> run.streamElectionMillis().noneMatch(millis -> millis < 55_000));
   }
 
+  @Test
+  void slowAgentOfTheControllerOnlyDelaysAFault() {
+    NamedScenario.createSafePreset("full-partition", 2)
+        .setLayout(Layout.COMPACT)
+        .addMachineFailure(SLOW_AGENT, "controller", 2, Stage.FAULT_START, 0, 13_000)
+        .runUntilReached(
+            "the second fault followed the pause",
+            run -> run.streamSteps("fault").anyMatch(step -> step.startMillis() > 15_000));
+  }
+
   /** The stopped workers cannot tell the successor how long no controller ran. */
   @Test
   void pauseAfterTheLoadIsDatedInNoEarlierRound() {

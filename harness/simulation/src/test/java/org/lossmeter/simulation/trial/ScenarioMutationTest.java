@@ -137,6 +137,15 @@ class ScenarioMutationTest {
                 "true")),
         describeDefect(
             MachineScenarioTest.class,
+            "slowAgentOfTheControllerOnlyDelaysAFault",
+            "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            new SourceMutant(
+                CONTROLLER,
+                "controller.agents.AgentGroup",
+                "HarnessFailureRules.AGENT_LEASE",
+                "REPLY_TIMEOUT")),
+        describeDefect(
+            MachineScenarioTest.class,
             "waitingCommitOfALostWorkerIsNoAnomaly",
             "ANOMALY",
             new SourceMutant(
