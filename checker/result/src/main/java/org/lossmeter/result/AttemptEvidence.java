@@ -1,5 +1,6 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.lossmeter.recording.observation.RoundObservation;
  * @param serversChanged whether a node later reported another version or settings than at set-up
  * @param finishedPart null unless the harness ended the attempt after a round that it keeps
  * @param continuation null unless the attempt runs the remaining rounds of an earlier one
+ * @param onlyApplicationLoss whether all writes within the loss bounds are those of {@code
+ *     load.application}
  */
 @RecordBuilder
 public record AttemptEvidence(
@@ -45,7 +48,8 @@ public record AttemptEvidence(
     @Nullable ServerSummary servers,
     boolean serversChanged,
     @Nullable FinishedPart finishedPart,
-    @Nullable Continuation continuation)
+    @Nullable Continuation continuation,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyApplicationLoss)
     implements AttemptEvidenceBuilder.With {
   /** The evidence of a damaged recording, whose fault may have begun. */
   public static final AttemptEvidence NONE =
@@ -64,7 +68,8 @@ public record AttemptEvidence(
           null,
           false,
           null,
-          null);
+          null,
+          false);
 
   /** Combines the rules' conclusions with the plain facts of {@code result}. */
   public static AttemptEvidence of(
@@ -98,7 +103,17 @@ public record AttemptEvidence(
         observed.servers().isEmpty() ? null : ServerSummary.of(observed.servers()),
         !observed.listChangedServers().isEmpty(),
         /* finishedPart= */ null,
-        Continuation.parseLabels(trial.labels()));
+        Continuation.parseLabels(trial.labels()),
+        hasOnlyApplicationLoss(result));
+  }
+
+  private static boolean hasOnlyApplicationLoss(TrialResult result) {
+    Counts counts = result.application() == null ? null : result.application().counts();
+    long upperBound = result.lossBounds() == null ? 0 : result.lossBounds().upper();
+    return counts != null
+        && upperBound > 0
+        && upperBound == counts.lost() + counts.uncoveredAbsent()
+        && result.anomalies().isEmpty();
   }
 
   /** Returns the link that a continuation of this attempt has. */

@@ -22,6 +22,32 @@ class LocalConfigurationTest {
   @TempDir Path directory;
 
   @Test
+  void applicationsDigestFollowsItsScriptAndNotItsOutput() throws IOException {
+    Application application =
+        loadText("applications: {a: {command: [sh, app.sh, acks.txt], read: 'SELECT 1, 2'}}")
+            .applications()
+            .get("a");
+    Files.writeString(directory.resolve("app.sh"), "true");
+    String digest = application.computeDigest();
+    application.checkProgram();
+
+    Files.writeString(directory.resolve("acks.txt"), "11 1");
+    assertThat(application.computeDigest()).isEqualTo(digest);
+    Files.writeString(directory.resolve("app.sh"), "false");
+    assertThat(application.computeDigest()).isNotEqualTo(digest);
+  }
+
+  @Test
+  void refusesAnApplicationThatCannotStart() throws IOException {
+    Application application =
+        loadText("applications: {a: {command: [./app], read: 'SELECT 1, 2'}}")
+            .applications()
+            .get("a");
+
+    assertRefused(application::checkProgram, "applications.a.command", "no executable file");
+  }
+
+  @Test
   void resolvesPathsAgainstTheFileAndKeepsHookArguments() throws IOException {
     LocalConfiguration configuration =
         loadText(
@@ -53,6 +79,9 @@ class LocalConfigurationTest {
       delimiter = '|',
       textBlock =
           """
+      applications: {a: {command: [a]}}             | read
+      applications: {a: {command: a b, read: x}}    | a program and its arguments
+      applications: {a: {command: [a], read: DROP}} | must be one SELECT or WITH query
       hooks: {fence: []}                            | a program and its arguments
       hooks: {fence: ipmi off}                      | a program and its arguments
       clusters: {a: {nodes: ["a:1", "a:1", "b:1"]}} | needs 2 to 7 distinct nodes

@@ -40,7 +40,7 @@ class RecordedFieldsTest {
           List.of(
               "database={type: routed, nodes: 5}",
               "failover.tool=ours",
-              "load={writes: 100000000, sql: orders, wait_for_fsync: true}",
+              "load={writes: 100000000, sql: orders, application: payments, wait_for_fsync: true}",
               "fault={type: pause, count: 3, varied: true, replay_round: 2}"),
           List.of(
               "database={cluster: staging, nodes: 5, endpoint: router}",

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -21,6 +22,7 @@ import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.Verdict;
 
 /**
  * Creates and compares fingerprints. Two may match unless something that both know differs. What
@@ -68,8 +70,22 @@ public final class Fingerprints {
         trial.profile(),
         Objects.requireNonNullElse(attempt.buildVersion(), trial.buildVersion()),
         planned,
-        attempt.evidence().serversChanged() ? null : attempt.evidence().servers(),
+        attempt.evidence().serversChanged() ? null : describeServers(attempt),
         List.of(attempt));
+  }
+
+  /** Every application runs beside the same probes, so what those found is no application's own. */
+  private static @Nullable ServerSummary describeServers(AttemptSummary attempt) {
+    ServerSummary servers = attempt.evidence().servers();
+    return servers == null
+            || attempt.verdict() == Verdict.ZERO_LOSS
+            || attempt.evidence().onlyApplicationLoss()
+        ? servers
+        : servers.withCommitContracts(removeApplications(servers.commitContracts()));
+  }
+
+  private static List<CommitContract> removeApplications(List<CommitContract> contracts) {
+    return contracts.stream().map(contract -> contract.withApplication(null)).toList();
   }
 
   static Fingerprint ofVariant(Variant variant, Fingerprint.Planned planned) {
@@ -124,8 +140,7 @@ public final class Fingerprints {
     if (manager.equals("builtin") || !(userServers || manager.equals("external"))) {
       system.putAll(selectValues(settings, List.of("/failover/detection_timeout")));
     }
-    Map<String, String> clients =
-        selectValues(settings, List.of("/load/on_timeout", "/load/application"));
+    Map<String, String> clients = selectValues(settings, List.of("/load/on_timeout"));
     clients.put("/load/retries", settings.at("/load/retries").asText("0"));
     Map<String, String> serverSettings = new TreeMap<>();
     settings
@@ -160,7 +175,10 @@ public final class Fingerprints {
                 TreeMap::new));
   }
 
-  /** Returns whether {@code first} and {@code second} may describe the same system. */
+  /**
+   * Returns whether a finding about {@code second} may apply to {@code first}, which may add an
+   * application to it.
+   */
   public static boolean mayMatch(Fingerprint first, Fingerprint second) {
     if (!mayMatchPlans(first, second)) {
       return false;
@@ -176,7 +194,10 @@ public final class Fingerprints {
     return mayMatchServers(firstServers, secondServers)
         && !differInFilesAndWaitCount(first, second)
         && (contractsObserved
-            ? firstServers.commitContracts().equals(secondServers.commitContracts())
+            ? List.of(
+                    firstServers.commitContracts(),
+                    removeApplications(firstServers.commitContracts()))
+                .contains(secondServers.commitContracts())
             : mayMatchClients(first, second));
   }
 

@@ -71,6 +71,7 @@ final class CampaignModel {
     int uncovered;
     long logOnlyAcks;
     boolean legacyFormat;
+    boolean onlyApplicationLoss;
     boolean faultBegan = true;
     boolean stoppedByHarness;
     boolean interrupted;
@@ -188,7 +189,8 @@ final class CampaignModel {
               servers,
               serversChanged,
               finishedPart,
-              continuation),
+              continuation,
+              onlyApplicationLoss),
           replication == null
               ? diagnosis
               : new Diagnosis(

@@ -212,6 +212,33 @@ class FingerprintTest {
     pool.assertResult(expectedVerdict, expectedAnswer);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "payments,,false,NOT_YET",
+    "payments,payments,true,NOT_YET",
+    "payments,orders,false,NOT_YET",
+    "payments,orders,true,YES",
+    ",orders,false,NOT_YET",
+    ",orders,true,YES"
+  })
+  void onlyAnApplicationsOwnLossSparesOtherApplications(
+      String application, String losingApplication, boolean onlyApplicationLoss, Answer expected) {
+    pool.useSettings(FILES).addTrial(attempt -> observeApplication(attempt, application));
+    addOtherProfile(
+            attempt -> {
+              observeApplication(attempt, losingApplication);
+              attempt.loseWrites();
+              attempt.onlyApplicationLoss = onlyApplicationLoss;
+            })
+        .assertResult(LOSS, expected);
+  }
+
+  private static void observeApplication(Attempt attempt, String application) {
+    attempt.servers =
+        attempt.servers.withCommitContracts(
+            List.of(new CommitContract(null, null, false, 0, application)));
+  }
+
   private CampaignModel addOtherProfile(Consumer<Attempt> change) {
     pool.campaignId = "night-2";
     return pool.addTrial("other", Expectation.ZERO_LOSS, List.of(change));

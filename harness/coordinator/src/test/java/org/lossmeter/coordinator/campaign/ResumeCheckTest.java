@@ -43,8 +43,8 @@ class ResumeCheckTest {
         AttemptSummaries.createSummary(
             Verdict.INCONCLUSIVE,
             new AttemptEvidence(
-                false, 0, true, false, false, rounds, null, 0, null, 0, 0, null, false, null,
-                null)));
+                false, 0, true, false, false, rounds, null, 0, null, 0, 0, null, false, null, null,
+                false)));
 
     assertThatThrownBy(() -> ResumeCheck.requirePublishedAttempts(directory, Set.of()))
         .hasMessageContaining("could hide a loss");

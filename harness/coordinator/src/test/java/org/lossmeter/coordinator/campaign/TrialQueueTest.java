@@ -30,7 +30,8 @@ class TrialQueueTest {
           null,
           false,
           null,
-          null);
+          null,
+          false);
   private static final AttemptEvidence DEGRADED =
       new AttemptEvidence(
           false,
@@ -47,7 +48,8 @@ class TrialQueueTest {
           null,
           false,
           null,
-          null);
+          null,
+          false);
   private static final AttemptEvidence SUSTAINED =
       new AttemptEvidence(
           false,
@@ -64,7 +66,8 @@ class TrialQueueTest {
           null,
           false,
           null,
-          null);
+          null,
+          false);
 
   private TrialQueue queue =
       new TrialQueue(
@@ -196,7 +199,8 @@ class TrialQueueTest {
             null,
             false,
             null,
-            null);
+            null,
+            false);
 
     trials.recordResult(
         new AttemptKey("0001-a-pause", 1, "id"),
