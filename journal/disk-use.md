@@ -9,7 +9,7 @@ within 10%. That is 30 bytes per write and node, of which 24 are the two copies 
 
 | Option | Bytes saved per write and node, by arithmetic | Decision |
 |---|---|---|
-| Keep only the log's recent part | up to 21 | Not built. An empty node is rebuilt from the log, and the final read compares log and state. |
+| Keep only the log's recent part | up to 21 | Built later, with a [state transfer](log-retention.md). |
 | Recompute checksums instead of storing them | 8 | Not built. The database would vouch for its own rows. |
 | Keys: the common prefix once, and half a byte per digit | 3.5 | Built |
 | Sequence numbers as differences within a client | 2.2 | Built. It pays in a log batch, but hardly in a state block, where few clients repeat. |

@@ -1,5 +1,6 @@
 package org.lossmeter.recording;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Map;
@@ -17,6 +18,8 @@ import org.lossmeter.recording.observation.Observations;
  * @param placement machine by process name
  * @param logReadable false if the database has no readable log
  * @param logPurged true if the server had deleted the oldest part of its log; otherwise null
+ * @param roundLogsComplete whether, despite the purge, each read from a cursor had the whole log
+ *     after it
  * @param faultEvidence like {@code failover} and {@code load}, a summary of {@code observations}
  *     that no rule reads
  * @param observations null if the controller reported none, and in an imported recording
@@ -38,6 +41,7 @@ public record TrialRecord(
     @Nullable LoadEvidence load,
     boolean logReadable,
     @Nullable Boolean logPurged,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean roundLogsComplete,
     @Nullable Observations observations)
     implements TrialRecordBuilder.With {
   public static final int FORMAT_VERSION = 8;

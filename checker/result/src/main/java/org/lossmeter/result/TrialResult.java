@@ -44,6 +44,8 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param rounds one for each injection of the fault
  * @param trial the recording's {@code trial.json}; null only if the recording is damaged
  * @param lossWindows one for each round and client that lost writes
+ * @param logUnchecked the rows of the final state whose log was purged before any read; null unless
+ *     the final log was purged
  * @param application null without {@code load.application}
  * @param legacy null unless the recording was imported
  */
@@ -69,6 +71,7 @@ public record TrialResult(
     List<LossWindow> lossWindows,
     LossWindow.@Nullable OmittedWindows omittedLossWindows,
     List<ClientCounts> clients,
+    @Nullable Long logUnchecked,
     @Nullable ApplicationResult application,
     @Nullable LegacyOrigin legacy)
     implements TrialResultBuilder.With {
@@ -198,6 +201,7 @@ public record TrialResult(
         null,
         List.of(),
         null,
+        null,
         null);
   }
 
@@ -255,6 +259,7 @@ public record TrialResult(
         windows,
         LossWindow.OmittedWindows.of(lostByRound, windows),
         clients,
+        null,
         null,
         null);
   }

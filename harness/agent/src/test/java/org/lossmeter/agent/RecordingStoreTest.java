@@ -119,6 +119,7 @@ class RecordingStoreTest extends AgentFixture {
             null,
             false,
             null,
+            /* roundLogsComplete= */ false,
             null);
     Path source = Files.createTempDirectory(directory, "recording");
     String checksums =

@@ -13,11 +13,12 @@ import org.lossmeter.common.Json;
 import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.TrialRecord;
 
 /**
  * The identities in a node's state and log. {@code log} is empty unless {@code logReadable}.
  *
- * @param logPurged whether {@code state} may hold rows that {@code log} lacks
+ * @param logCoverage unless it is complete, {@code state} may hold rows that {@code log} lacks
  * @param skippedRowCount the rows from before a cursor that the node has and {@code state} omits
  * @param balances the accounts at the time of {@code state}, if they were read
  */
@@ -25,7 +26,7 @@ public record FinalRows(
     RowScan state,
     RowScan log,
     boolean logReadable,
-    boolean logPurged,
+    LogCoverage logCoverage,
     long skippedRowCount,
     List<AccountBalance> balances) {
   private static final int MAX_SCAN_COUNT = 3;
@@ -36,10 +37,10 @@ public record FinalRows(
     RowCollector state = new RowCollector(attemptId);
     RowCollector log = new RowCollector(attemptId);
     reader.readState(node, state::createSink);
-    boolean logPurged =
-        reader.isLogReadable() && reader.readLog(node, log::createSink) == LogCoverage.PURGED;
+    LogCoverage logCoverage =
+        reader.isLogReadable() ? reader.readLog(node, log::createSink) : LogCoverage.COMPLETE;
     return new FinalRows(
-        state.finish(), log.finish(), reader.isLogReadable(), logPurged, 0, List.of());
+        state.finish(), log.finish(), reader.isLogReadable(), logCoverage, 0, List.of());
   }
 
   /**
@@ -52,7 +53,7 @@ public record FinalRows(
       List<AccountBalance> balances = reader.readBalances(node);
       FinalRows rows = scanNode(reader, attemptId, node);
       if (balances.equals(reader.readBalances(node))) {
-        return new FinalRows(rows.state, rows.log, rows.logReadable, rows.logPurged, 0, balances);
+        return new FinalRows(rows.state, rows.log, rows.logReadable, rows.logCoverage, 0, balances);
       }
     }
     throw new IOException(
@@ -73,7 +74,12 @@ public record FinalRows(
       long skippedRowCount = countOlderRows(reader, node, cursor);
       if (skippedRowCount > 0) {
         return new FinalRows(
-            state.finish(), log.finish(), reader.isLogReadable(), true, skippedRowCount, List.of());
+            state.finish(),
+            log.finish(),
+            reader.isLogReadable(),
+            LogCoverage.PURGED,
+            skippedRowCount,
+            List.of());
       }
     }
     return scanNode(reader, attemptId, node);
@@ -91,8 +97,17 @@ public record FinalRows(
     }
   }
 
+  /** Returns {@code trial} with the coverage of this final read's log. */
+  public TrialRecord addLogCoverage(TrialRecord trial) {
+    return switch (logCoverage) {
+      case COMPLETE -> trial;
+      case EXPIRED -> trial.markLogPurged().withRoundLogsComplete(true);
+      case PURGED -> trial.markLogPurged();
+    };
+  }
+
   public FinalRows withState(RowScan newState) {
-    return new FinalRows(newState, log, logReadable, logPurged, skippedRowCount, balances);
+    return new FinalRows(newState, log, logReadable, logCoverage, skippedRowCount, balances);
   }
 
   public void writeFile(Path file) throws IOException {
@@ -100,7 +115,7 @@ public record FinalRows(
       state.writeTo(output);
       log.writeTo(output);
       output.writeBoolean(logReadable);
-      output.writeBoolean(logPurged);
+      output.writeUTF(logCoverage.name());
       output.writeLong(skippedRowCount);
       output.write(Json.toBytes(balances));
     }
@@ -113,7 +128,7 @@ public record FinalRows(
           RowScan.readFrom(input),
           RowScan.readFrom(input),
           input.readBoolean(),
-          input.readBoolean(),
+          LogCoverage.valueOf(input.readUTF()),
           input.readLong(),
           List.of(Json.fromBytes(input.readAllBytes(), AccountBalance[].class)));
     }

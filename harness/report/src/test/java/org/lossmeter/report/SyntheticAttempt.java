@@ -165,6 +165,7 @@ enum SyntheticAttempt {
         new LoadEvidence(9, 100, 100, 0, 0),
         true,
         null,
+        /* roundLogsComplete= */ false,
         null);
   }
 }

@@ -79,6 +79,7 @@ class RecountQueryTest {
             null,
             logReadable,
             null,
+            /* roundLogsComplete= */ false,
             null);
     Recording recording =
         new Recording(

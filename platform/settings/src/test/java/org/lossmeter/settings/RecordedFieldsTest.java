@@ -72,7 +72,11 @@ class RecordedFieldsTest {
   @Test
   void statedRateReplacesARecordedAutoRate() throws IOException {
     TrialSettings settings =
-        SettingsLoader.load(null, List.of("database.nodes=5", "load.rate=auto"), 8, RESOLVER);
+        SettingsLoader.load(
+            null,
+            List.of("database.log_retention_bytes=1000", "database.nodes=5", "load.rate=auto"),
+            8,
+            RESOLVER);
 
     assertThat(reloadSettings(settings, "load.rate=500")).isEqualTo(settings.withRate(500));
   }

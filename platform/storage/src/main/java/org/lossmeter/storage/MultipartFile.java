@@ -1,5 +1,6 @@
 package org.lossmeter.storage;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -33,8 +34,9 @@ public final class MultipartFile implements StorageFile {
     this.storage = storage;
     this.name = name;
     this.partBytes = partBytes;
-    openPart(0);
-    for (Map.Entry<Long, String> part : findParts(storage, name).tailMap(0L, false).entrySet()) {
+    NavigableMap<Long, String> names = findParts(storage, name);
+    openPart(names.isEmpty() ? 0 : names.firstKey());
+    for (Map.Entry<Long, String> part : names.tailMap(getStartOffset(), false).entrySet()) {
       if (part.getKey() == getLength()) {
         openPart(part.getKey());
       } else {
@@ -57,6 +59,31 @@ public final class MultipartFile implements StorageFile {
     return names;
   }
 
+  /** Returns the offset of the first byte that can be read. */
+  public long getStartOffset() {
+    return parts.firstKey();
+  }
+
+  /**
+   * Removes the parts that end at or before {@code offset} from this file. Closing the result
+   * deletes them, on any thread, and must precede the next {@link #restartAt}.
+   */
+  public Closeable detachPartsBefore(long offset) {
+    return detachParts(parts.headMap(parts.floorKey(Math.max(offset, getStartOffset()))));
+  }
+
+  /**
+   * Durably removes the content, so that the file is empty and continues at {@code offset}. After a
+   * power cut during the call, the file may instead be any suffix of its former parts.
+   *
+   * @param offset below {@link #getStartOffset} or above {@link #getLength}
+   */
+  public void restartAt(long offset) throws IOException {
+    NavigableMap<Long, StorageFile> former = new TreeMap<>(parts);
+    openPart(offset).sync();
+    detachParts(former).close();
+  }
+
   @Override
   public long getLength() {
     Map.Entry<Long, StorageFile> last = parts.lastEntry();
@@ -75,17 +102,21 @@ public final class MultipartFile implements StorageFile {
   @Override
   public int read(ByteBuffer destination, long position) throws IOException {
     Map.Entry<Long, StorageFile> part = parts.floorEntry(position);
+    if (part == null) {
+      throw new IOException(name + " no longer has offset " + position);
+    }
     return part.getValue().read(destination, position - part.getKey());
   }
 
-  /** Null for a range that includes the last part, which every append changes. */
+  /** Null for a range that includes a detached part, or the last, which every append changes. */
   @Override
   public @Nullable String readVersion(long startOffset, long endOffset) throws IOException {
-    if (endOffset > parts.lastKey()) {
+    Long firstPartOffset = parts.floorKey(startOffset);
+    if (firstPartOffset == null || endOffset > parts.lastKey()) {
       return null;
     }
     StringBuilder version = new StringBuilder();
-    for (StorageFile part : parts.subMap(parts.floorKey(startOffset), endOffset).values()) {
+    for (StorageFile part : parts.subMap(firstPartOffset, endOffset).values()) {
       String partVersion = part.readVersion(0, part.getLength());
       if (partVersion == null) {
         return null;
@@ -119,6 +150,18 @@ public final class MultipartFile implements StorageFile {
     for (StorageFile part : parts.values()) {
       part.close();
     }
+  }
+
+  /** The oldest part is deleted first, so that no power cut leaves a gap. */
+  private Closeable detachParts(Map<Long, StorageFile> selected) {
+    Map<Long, StorageFile> detached = new TreeMap<>(selected);
+    detached.keySet().forEach(parts::remove);
+    return () -> {
+      for (Map.Entry<Long, StorageFile> part : detached.entrySet()) {
+        part.getValue().close();
+        storage.deleteFile(formatPartName(part.getKey()));
+      }
+    };
   }
 
   private void syncPartsBefore(long offset) throws IOException {

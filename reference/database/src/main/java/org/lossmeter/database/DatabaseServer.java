@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.lossmeter.database.log.LogRetention;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.NodeEnvironment;
 import org.lossmeter.database.replication.NodeOptions;
@@ -44,7 +45,8 @@ public final class DatabaseServer implements AutoCloseable {
             settings.database().groupCommitInterval(),
             settings.failover().restartAsPrimary(),
             StateStore.DEFAULT_MEMTABLE_BYTES,
-            MultipartFile.DEFAULT_PART_BYTES);
+            MultipartFile.DEFAULT_PART_BYTES,
+            LogRetention.computeBytes(settings));
     Path runtimeDirectory = Path.of(configuration.runtimeDirectory());
     Storage runtimeStorage = FileStorage.open(runtimeDirectory, runtimeDirectory);
     ServerLoop loop = new ServerLoop(!options.groupCommitInterval().isZero());

@@ -20,6 +20,7 @@ import org.lossmeter.result.WriteClass;
 public final class AnomalyFinder {
 
   final List<Anomaly> anomalies;
+  final UnloggedRows unlogged;
   private final Rounds rounds;
   private final Map<Kind, IdentitySet> identities = new EnumMap<>(Kind.class);
   private final Map<Kind, long[]> countsByRound = new EnumMap<>(Kind.class);
@@ -32,11 +33,8 @@ public final class AnomalyFinder {
     identities.put(Kind.LOG_ONLY, findLogOnly(recording, classes));
     // An application's writes are not read from the log, and it may store one twice.
     ClientSlots slots = ClientSlots.of(recording.trial().settings());
-    if (recording.trial().hasCompleteLog()) {
-      identities.put(
-          Kind.STATE_ONLY,
-          slots.selectProbeWrites(recording.state().valid().subtract(recording.log().valid())));
-    }
+    unlogged = UnloggedRows.findRows(rounds, slots.selectProbeWrites(recording.state().valid()));
+    identities.put(Kind.STATE_ONLY, unlogged.stateOnly());
     identities.put(
         Kind.DUPLICATE, slots.selectProbeWrites(recording.unionRows(ReadRows::findDuplicates)));
     identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));

@@ -60,7 +60,11 @@ public final class Reconciler {
     List<IdentitySet> lost = rounds.splitByRound(classes.getIdentities(WriteClass.LOST));
     List<Anomaly> found = finder.anomalies;
     return TrialResult.createValid(
-        recording, verdict, reasons, total, bounds, results, found, lost, clients);
+            recording, verdict, reasons, total, bounds, results, found, lost, clients)
+        .withLogUnchecked(
+            Boolean.TRUE.equals(recording.trial().logPurged())
+                ? finder.unlogged.unchecked().getCardinality()
+                : null);
   }
 
   /** Returns what the rounds of a running or invalid attempt found. */

@@ -668,6 +668,7 @@ class EvidenceRulesTest {
             null,
             false,
             null,
+            /* roundLogsComplete= */ false,
             ObservationFactory.createObservations(
                     roles,
                     List.of(round),

@@ -69,6 +69,7 @@ public final class RecordingBuilder {
             null,
             logReadable,
             null,
+            /* roundLogsComplete= */ false,
             null);
     return new Recording(
         trial,

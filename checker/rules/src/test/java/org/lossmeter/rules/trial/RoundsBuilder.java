@@ -282,6 +282,7 @@ public final class RoundsBuilder {
             null,
             true,
             null,
+            /* roundLogsComplete= */ false,
             observed);
     return new Recording(trial, events, outcomes, markers, finalRows.state(), finalRows.log())
         .withReads(reads);

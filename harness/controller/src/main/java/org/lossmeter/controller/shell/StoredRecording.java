@@ -252,7 +252,7 @@ final class StoredRecording implements RecordingPort {
   private static Recording assembleRecording(
       TrialRecord trial, List<Event> events, StreamReplay sealed, FinalRows rows) {
     return new Recording(
-            rows.logPurged() ? trial.markLogPurged() : trial,
+            rows.addLogCoverage(trial),
             events,
             sealed.buildOutcomes(),
             sealed.buildMarkers(),

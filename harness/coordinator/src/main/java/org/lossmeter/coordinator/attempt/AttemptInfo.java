@@ -102,6 +102,7 @@ public record AttemptInfo(
         /* load= */ null,
         /* logReadable= */ false,
         null,
+        /* roundLogsComplete= */ false,
         null);
   }
 }

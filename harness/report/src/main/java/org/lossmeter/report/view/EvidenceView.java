@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.FailoverEvidence;
 import org.lossmeter.recording.LoadEvidence;
@@ -91,10 +92,22 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     if (result.counts() != null && !trial.hasCompleteLog()) {
       lines.add(
           trial.logReadable()
-              ? "Final read: only a part of the log was read, so presence also rests on the state"
+              ? describePartialLog(result.logUnchecked())
               : "Final read: the log is not readable, so presence rests on the state");
     }
     return lines;
+  }
+
+  /** {@code uncheckedCount} is null for an imported recording. */
+  private static String describePartialLog(@Nullable Long uncheckedCount) {
+    String prefix = "Final read: only a part of the log was read";
+    if (uncheckedCount == null) {
+      return prefix + ", so presence also rests on the state";
+    }
+    return uncheckedCount == 0
+        ? prefix + ", and the rounds' reads of the log covered the rest"
+        : "%s. The log is unchecked for %s, whose presence rests on the state"
+            .formatted(prefix, Numbers.formatCount(uncheckedCount, "row"));
   }
 
   private static String describeApplication(ApplicationResult application) {

@@ -31,7 +31,12 @@ final class DatabaseSimulation {
   private static final int CORRUPTION_COUNT = 3;
   private static final int ACKS_AFTER_HEALING = 50;
 
-  record Summary(long eventCount, int ackCount, int promotionCount, int rollbackCount) {}
+  record Summary(
+      long eventCount,
+      int ackCount,
+      int promotionCount,
+      int rollbackCount,
+      int transferredSegmentCount) {}
 
   private final Simulator simulator;
   private final Random random;
@@ -82,6 +87,12 @@ final class DatabaseSimulation {
     return this;
   }
 
+  /** Makes each node purge its log down to {@code retentionBytes}. */
+  DatabaseSimulation enablePurging(long retentionBytes) {
+    nodes.forEach(node -> node.setLogRetentionBytes(retentionBytes));
+    return enableSmallParts();
+  }
+
   /** Adds a fault: the node at {@code nodeIndex} restarts with an inverted byte at any offset. */
   DatabaseSimulation enableCorruption(int nodeIndex) {
     corruptedNode = nodes.get(nodeIndex);
@@ -128,7 +139,8 @@ final class DatabaseSimulation {
         simulator.getEventCount(),
         invariants.getAckCount(),
         invariants.getPromotionCount(),
-        rollbacks == null ? 0 : rollbacks.getRollbackCount());
+        rollbacks == null ? 0 : rollbacks.getRollbackCount(),
+        nodes.stream().mapToInt(SimulatedNode::getReceivedSegmentCount).sum());
   }
 
   private long drawLatencyNanos(RandomStream route) {

@@ -88,6 +88,32 @@ class DatabaseSimulationTest {
             });
   }
 
+  /** Most faults outlast this retention, so that the node then needs a state transfer. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000})
+  void shouldKeepEveryAckWhileNodesPurgeTheirLogs(long retentionBytes) {
+    int transferredSegmentCount =
+        IntStream.range(0, SEED_COUNT)
+            .parallel()
+            .map(
+                seed -> {
+                  DatabaseSimulation simulation =
+                      new DatabaseSimulation(SAFE_SETTINGS.get(seed % 2), 3, seed, InjectedBug.NONE)
+                          .enablePurging(retentionBytes);
+                  switch (seed / 2 % 4) {
+                    case 0 -> simulation.enableCorruption(seed % 3);
+                    case 1 -> simulation.enableDiskRollbacks(seed % 3);
+                    case 2 -> simulation.enableTwoDiskRollbacks(0);
+                    default -> {}
+                  }
+                  return runSimulation(simulation, seed).transferredSegmentCount();
+                })
+            .sum();
+
+    System.out.printf("%d seeds: %d transferred segments%n", SEED_COUNT, transferredSegmentCount);
+    assertThat(transferredSegmentCount).isGreaterThan(SEED_COUNT);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 5, 6, 7})
   void shouldKeepEveryAckWithOtherNodeCounts(int nodeCount) {

@@ -88,8 +88,7 @@ final class Invariants {
     }
     if (!promotions.containsKey(report.term())) {
       Promotion promotion =
-          new Promotion(
-              node.getName(), report.term(), new HashSet<>(WriteIds.readLog(node.getDatabase())));
+          new Promotion(node.getName(), report.term(), readLoggedWrites(node.getDatabase()));
       promotions.put(report.term(), promotion);
       List<Ack> earlierAcks = acks.stream().filter(ack -> ack.term() < report.term()).toList();
       earlierAcks.forEach(ack -> checkAckSurvives(ack, promotion));
@@ -105,11 +104,28 @@ final class Invariants {
   void checkConvergedNode(DatabaseNode database, DatabaseNode primary) throws IOException {
     List<Integer> log = WriteIds.readLog(database);
     NodeReport report = database.createReport();
-    require(log.equals(WriteIds.readLog(primary)), "log differs from the primary's", report);
-    require(new HashSet<>(log).size() == log.size(), "duplicate record", report);
-    Map<Byte, List<Integer>> expected =
-        log.stream().collect(Collectors.groupingBy(writeId -> WriteIds.selectKey(writeId)[0]));
-    require(WriteIds.readState(database).equals(expected), "state differs from the log", report);
+    List<Integer> primaryLog = WriteIds.readLog(primary);
+    require(
+        hasSuffix(log, primaryLog) || hasSuffix(primaryLog, log),
+        "log differs from the primary's",
+        report);
+    Map<Byte, List<Integer>> state = WriteIds.readState(database);
+    require(state.equals(WriteIds.readState(primary)), "state differs from the primary's", report);
+    long recordCount = report.received().recordCount();
+    require(WriteIds.readStateIds(database).size() == recordCount, "duplicate record", report);
+    require(
+        state.values().stream().mapToLong(List::size).sum() == recordCount
+            && (database.getLog().getStartOffset() > 0 || log.size() == recordCount),
+        "state differs from the log",
+        report);
+    log.stream()
+        .collect(Collectors.groupingBy(writeId -> WriteIds.selectKey(writeId)[0]))
+        .forEach(
+            (key, writeIds) ->
+                require(
+                    hasSuffix(state.getOrDefault(key, List.of()), writeIds),
+                    "state differs from the log",
+                    report));
     checkState(database, acks);
   }
 
@@ -126,6 +142,20 @@ final class Invariants {
       node.getScheduler()
           .scheduleTask(Simulator.MILLISECOND, () -> startFinalRead(node, term, expectedAcks));
     }
+  }
+
+  /** The state stands in for the purged part of the log. */
+  private static Set<Integer> readLoggedWrites(DatabaseNode database) throws IOException {
+    Set<Integer> writeIds = new HashSet<>(WriteIds.readLog(database));
+    if (database.getLog().getStartOffset() > 0) {
+      writeIds.addAll(WriteIds.readStateIds(database));
+    }
+    return writeIds;
+  }
+
+  private static boolean hasSuffix(List<Integer> list, List<Integer> suffix) {
+    return list.size() >= suffix.size()
+        && list.subList(list.size() - suffix.size(), list.size()).equals(suffix);
   }
 
   private static void checkAckSurvives(Ack ack, Promotion promotion) {

@@ -132,6 +132,7 @@ final class SimulatedLink implements Link {
   private void deliverMessage(ByteReader message) throws IOException {
     try {
       if (open) {
+        owner.recordMessage(Messages.decodeMessage(message));
         listener.onMessage(message);
       }
     } catch (MalformedDataException e) {

@@ -8,6 +8,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapters.builtin.NodeReports;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.replication.DatabaseNode;
+import org.lossmeter.database.replication.Messages;
 import org.lossmeter.database.replication.NodeEnvironment;
 import org.lossmeter.database.replication.NodeOptions;
 import org.lossmeter.database.replication.NodeReport;
@@ -29,6 +30,8 @@ public final class SimulatedNode extends SimulatedServer {
   private FaultyStorage storage;
   private DatabaseNode database;
   private int incarnation;
+  private long logRetentionBytes = Long.MAX_VALUE;
+  private int receivedSegmentCount;
   private int partBytes = MultipartFile.DEFAULT_PART_BYTES;
 
   public SimulatedNode(SimulatedCluster<SimulatedNode> cluster, String name) {
@@ -40,6 +43,20 @@ public final class SimulatedNode extends SimulatedServer {
   /** Takes effect at the next start. */
   void setPartBytes(int partBytes) {
     this.partBytes = partBytes;
+  }
+
+  /** Takes effect at the next start. */
+  void setLogRetentionBytes(long logRetentionBytes) {
+    this.logRetentionBytes = logRetentionBytes;
+  }
+
+  /** Counts the segments of state transfers, in all processes of this node. */
+  void recordMessage(Messages.Message message) {
+    receivedSegmentCount += message instanceof Messages.Segment ? 1 : 0;
+  }
+
+  int getReceivedSegmentCount() {
+    return receivedSegmentCount;
   }
 
   FaultyStorage getStorage() {
@@ -206,7 +223,8 @@ public final class SimulatedNode extends SimulatedServer {
             settings.database().groupCommitInterval(),
             settings.failover().restartAsPrimary(),
             cluster.getOptions().memtableBytes(),
-            partBytes);
+            partBytes,
+            logRetentionBytes);
     Link.Connector connector =
         (peer, listener) -> SimulatedLink.connect(cluster, this, cluster.getNode(peer), listener);
     database =

@@ -60,7 +60,11 @@ final class TwoDiskRollbacks {
     for (SimulatedNode node : cluster.getNodes()) {
       if (!node.equals(excluded) && node.isRunning()) {
         List<Integer> log = node.readLogIds();
-        writeIds.addAll(log.subList(0, (int) node.getStatus().synced().offset()));
+        long purgedCount = node.getStatus().received().offset() - log.size();
+        writeIds.addAll(log.subList(0, (int) (node.getStatus().synced().offset() - purgedCount)));
+        if (purgedCount > 0) {
+          writeIds.addAll(node.readStateIds());
+        }
       }
     }
     return writeIds;

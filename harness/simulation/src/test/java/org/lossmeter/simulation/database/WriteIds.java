@@ -39,10 +39,12 @@ public final class WriteIds {
     return new byte[] {(byte) (Integer.numberOfTrailingZeros(writeId) % KEY_COUNT)};
   }
 
+  /** Returns the writes of the unpurged log, in order. */
   public static List<Integer> readLog(DatabaseNode database) throws IOException {
     List<Integer> writeIds = new ArrayList<>();
-    byte[] content = new byte[(int) database.getLog().getEnd().offset()];
-    FrameReader.readFully(database.getLog().getFile(), ByteBuffer.wrap(content), 0);
+    long startOffset = database.getState().findLogStart().offset();
+    byte[] content = new byte[(int) (database.getLog().getEnd().offset() - startOffset)];
+    FrameReader.readFully(database.getLog().getFile(), ByteBuffer.wrap(content), startOffset);
     ByteReader frames = new ByteReader(content);
     while (frames.hasRemaining()) {
       LogBatch.readFrom(frames)

@@ -181,6 +181,7 @@ final class SimulatedController {
             /* load= */ null,
             /* logReadable= */ true,
             null,
+            /* roundLogsComplete= */ false,
             null);
     List<Marker> markers =
         List.of(

@@ -143,6 +143,10 @@ public final class TrialReader {
         section.getTexts("database.settings"),
         section.getDecimal("database.calibration_loss", 0, 0.1),
         section.getDuration("database.group_commit_interval", "20ms", "0s", "1s"),
+        section
+            .findValue("database.log_retention_bytes")
+            .map(value -> value.asLong(0, Long.MAX_VALUE))
+            .orElse(null),
         section.findValue("database.cluster").map(Value::asText).orElse(null),
         section.findValue("database.endpoint").map(Value::asText).orElse(null),
         section.getBoolean("database.tls", false),

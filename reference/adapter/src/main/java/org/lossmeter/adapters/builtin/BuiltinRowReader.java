@@ -80,8 +80,9 @@ final class BuiltinRowReader implements RowReader {
 
   @Override
   public LogCoverage readLog(String node, Supplier<RowSink> sinks) throws IOException {
-    readWholeFile(node, WriteAheadLog.FILE_NAME, sinks);
-    return LogCoverage.COMPLETE;
+    return readWholeFile(node, WriteAheadLog.FILE_NAME, sinks) == 0
+        ? LogCoverage.COMPLETE
+        : LogCoverage.EXPIRED;
   }
 
   @Override
@@ -112,8 +113,8 @@ final class BuiltinRowReader implements RowReader {
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     BuiltinCursor start = BuiltinCursor.parseText(cursor);
-    return readFileFrom(node, StateStore.FILE_NAME, start.findStateEnd().formatText(), stateSinks)
-        && readFileFrom(node, WriteAheadLog.FILE_NAME, start.applied().formatText(), logSinks);
+    return readFileFrom(node, StateStore.FILE_NAME, start.findStateEnd(), stateSinks).isPresent()
+        && readFileFrom(node, WriteAheadLog.FILE_NAME, start.applied(), logSinks).isPresent();
   }
 
   /**
@@ -163,37 +164,40 @@ final class BuiltinRowReader implements RowReader {
     return report;
   }
 
-  private void readWholeFile(String node, String fileName, Supplier<RowSink> sinks)
+  /** Returns the offset of the first byte that was read. */
+  private long readWholeFile(String node, String fileName, Supplier<RowSink> sinks)
       throws IOException {
-    if (!readFileFrom(node, fileName, LogPosition.START.formatText(), sinks)) {
-      throw new IOException("empty snapshot of the " + fileName + " of " + node);
-    }
+    return readFileFrom(node, fileName, LogPosition.START, sinks)
+        .orElseThrow(() -> new IOException("empty snapshot of the " + fileName + " of " + node));
   }
 
-  /** Returns false if the node's log lacks the position {@code start}. */
-  private boolean readFileFrom(String node, String fileName, String start, Supplier<RowSink> sinks)
-      throws IOException {
-    Snapshot snapshot;
+  /**
+   * Returns the offset of the first byte that was read; empty if the node's log lacks the position
+   * {@code start}. The snapshot's connection stays open, so that the node does not purge its log.
+   */
+  private OptionalLong readFileFrom(
+      String node, String fileName, LogPosition start, Supplier<RowSink> sinks) throws IOException {
     try (NodeConnection client = openConnection(node)) {
       byte[] reply =
-          client.executeCommand(List.of(Command.SNAPSHOT.name(), fileName, start), TIMEOUT);
+          client.executeCommand(
+              List.of(Command.SNAPSHOT.name(), fileName, start.formatText()), TIMEOUT);
       if (reply.length == 0) {
-        return false;
+        return OptionalLong.empty();
       }
-      snapshot = Snapshot.readFrom(new ByteReader(reply));
+      Snapshot snapshot = Snapshot.readFrom(new ByteReader(reply));
+      StateDecoder decoder = new StateDecoder(snapshot.keys());
+      readSnapshot(
+          node,
+          fileName,
+          snapshot,
+          fileName.equals(StateStore.FILE_NAME)
+              ? () -> decoder.duplicate()::decodeBlock
+              : BuiltinRowReader::createLogDecoder,
+          sinks);
+      return OptionalLong.of(snapshot.boundaries().get(0));
     } catch (MalformedDataException e) {
       throw new IOException("invalid snapshot of the " + fileName + " of " + node, e);
     }
-    StateDecoder decoder = new StateDecoder(snapshot.keys());
-    readSnapshot(
-        node,
-        fileName,
-        snapshot,
-        fileName.equals(StateStore.FILE_NAME)
-            ? () -> decoder.duplicate()::decodeBlock
-            : BuiltinRowReader::createLogDecoder,
-        sinks);
-    return true;
   }
 
   private void readSnapshot(

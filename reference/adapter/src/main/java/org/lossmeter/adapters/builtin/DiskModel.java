@@ -1,11 +1,13 @@
 package org.lossmeter.adapters.builtin;
 
 import org.lossmeter.database.format.SliceCodec;
+import org.lossmeter.database.log.LogRetention;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.storage.MultipartFile;
 
 /** Estimates the size of a node's log and state, as {@link SliceCodec} encodes them. */
 final class DiskModel {
@@ -66,7 +68,14 @@ final class DiskModel {
         settings.fault().count() > 1
             ? Math.min(WriteAheadLog.MAX_TAIL_BYTES, writeCount * rowBytes)
             : 0;
-    return (long) (copyCount * (writeCount * (logBytes + stateBytes) + tailBytes));
+    // A purge removes whole files before a segment boundary, and runs once per segment.
+    double purgeLagBytes =
+        MultipartFile.DEFAULT_PART_BYTES
+            + 2 * logBytes * StateStore.DEFAULT_MEMTABLE_BYTES / rowBytes;
+    double retainedLogBytes =
+        Math.min(
+            writeCount * logBytes, purgeLagBytes + (double) LogRetention.computeBytes(settings));
+    return (long) (copyCount * (writeCount * stateBytes + retainedLogBytes + tailBytes));
   }
 
   /** Returns the expected number of distinct ranks per draw, in {@code drawCount} Zipf draws. */

@@ -38,6 +38,24 @@ public final class FrameReader {
     return new ByteReader(buffer, 0, chunk.getOffset());
   }
 
+  /**
+   * Like {@link #readChunk}, between two frame boundaries. Fails, naming {@code fileName}, unless
+   * there is at least one frame and every checksum is right.
+   */
+  public ByteReader readVerifiedChunk(String fileName, long startOffset, long endOffset)
+      throws IOException {
+    try {
+      ByteReader frames = readChunk(startOffset, endOffset);
+      if (!frames.hasRemaining()) {
+        throw new MalformedDataException("the first frame extends past offset " + endOffset);
+      }
+      Frames.verifyChecksums(frames);
+      return frames;
+    } catch (MalformedDataException e) {
+      throw new IOException(fileName + " is corrupt after offset " + startOffset, e);
+    }
+  }
+
   /** Fills {@code destination} from {@code file}, starting at {@code offset}. */
   public static void readFully(StorageFile file, ByteBuffer destination, long offset)
       throws IOException {

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lossmeter.database.format.ByteReader;
@@ -30,11 +32,24 @@ public final class WriteAheadLog implements Closeable {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Storage storage;
-  private final StorageFile file;
+  private final MultipartFile file;
+  private final long retentionBytes;
+
+  /** The offsets from which readers still need the log. They end their reads on any thread. */
+  private final Queue<Long> pinnedOffsets = new ConcurrentLinkedQueue<>();
+
   private final FrameReader reader;
   private LogHistory history = LogHistory.EMPTY;
+  private long committedOffset;
 
+  /** Creates a log that is never purged. */
   public WriteAheadLog(Storage storage, int partBytes) throws IOException {
+    this(storage, partBytes, Long.MAX_VALUE);
+  }
+
+  /** {@code retentionBytes} is the size of the log's end that no purge removes. */
+  public WriteAheadLog(Storage storage, int partBytes, long retentionBytes) throws IOException {
+    this.retentionBytes = retentionBytes;
     this.storage = storage;
     this.file = new MultipartFile(storage, FILE_NAME, partBytes);
     this.reader = new FrameReader(file, CHUNK_BYTES);
@@ -47,6 +62,12 @@ public final class WriteAheadLog implements Closeable {
    */
   public void recover(LogHistory durablePrefix, IoTask corruptionHandler) throws IOException {
     history = durablePrefix;
+    if (getEnd().offset() < getStartOffset()) {
+      corruptionHandler.run();
+      restartAfter(durablePrefix);
+    } else if (getEnd().offset() > file.getLength()) {
+      restartAfter(durablePrefix);
+    }
     boolean corrupt = false;
     long frameEndOffset = 0;
     try {
@@ -103,6 +124,49 @@ public final class WriteAheadLog implements Closeable {
     return history.getEnd();
   }
 
+  /** Returns the batch boundary before which the log is purged. May be called on any thread. */
+  public long getStartOffset() {
+    return file.getStartOffset();
+  }
+
+  /** Records that no truncation is expected before {@code offset}. */
+  public void markCommitted(long offset) {
+    committedOffset = Math.max(committedOffset, offset);
+  }
+
+  public long getCommittedOffset() {
+    return committedOffset;
+  }
+
+  /** Returns the offset before which no rollback, retention or reader needs the log. */
+  public long computePurgeLimit() {
+    long retainedOffset = Math.max(0, getEnd().offset() - retentionBytes);
+    return pinnedOffsets.stream().reduce(Math.min(committedOffset, retainedOffset), Math::min);
+  }
+
+  /** Keeps a purge from removing the log after {@code offset}, until the result has run. */
+  public Runnable pinOffset(long offset) {
+    pinnedOffsets.add(offset);
+    return () -> pinnedOffsets.remove(offset);
+  }
+
+  /**
+   * Advances the log's start by whole files, at most to {@code offset}. Closing the result deletes
+   * those files, on any thread.
+   */
+  public Closeable purgeBefore(long offset) {
+    return file.detachPartsBefore(offset);
+  }
+
+  /**
+   * Durably removes every batch, and continues after {@code prefix}, which the state holds. It must
+   * end before the log's start or after its end.
+   */
+  public void restartAfter(LogHistory prefix) throws IOException {
+    file.restartAt(prefix.getEnd().offset());
+    history = prefix;
+  }
+
   /** Returns the file, for reads on any thread. */
   public StorageFile getFile() {
     return file;
@@ -120,16 +184,7 @@ public final class WriteAheadLog implements Closeable {
    * one is corrupt, because a replica would request it again indefinitely.
    */
   public ByteReader readBatches(long startOffset, long endOffset) throws IOException {
-    try {
-      ByteReader frames = reader.readChunk(startOffset, endOffset);
-      if (!frames.hasRemaining()) {
-        throw new MalformedDataException("the first frame extends past offset " + endOffset);
-      }
-      Frames.verifyChecksums(frames);
-      return frames;
-    } catch (MalformedDataException e) {
-      throw new IOException("log is corrupt after offset " + startOffset, e);
-    }
+    return reader.readVerifiedChunk(FILE_NAME, startOffset, endOffset);
   }
 
   /** Makes everything appended so far durable. May be called on any thread. */
@@ -137,12 +192,20 @@ public final class WriteAheadLog implements Closeable {
     file.sync();
   }
 
-  /** Moves the records after {@code end} into a CSV file and makes the rest durable. */
+  /**
+   * Moves the unpurged records after {@code end} into a CSV file and makes the rest durable. If
+   * {@code end} precedes the log's start, the log is empty afterwards.
+   */
   public void truncate(LogPosition end) throws IOException {
+    committedOffset = Math.min(committedOffset, end.offset());
     String tailName = saveTail(end);
     sync();
-    file.truncate(end.offset());
-    history = history.withEnd(end);
+    if (end.offset() < getStartOffset()) {
+      restartAfter(history.withEnd(end));
+    } else {
+      file.truncate(end.offset());
+      history = history.withEnd(end);
+    }
     deleteOldTails(tailName);
   }
 
@@ -211,7 +274,7 @@ public final class WriteAheadLog implements Closeable {
     try (StorageFile tail = storage.openFile(name)) {
       tail.truncate(0);
       tail.append(UTF_8.encode(RowCsv.HEADER_LINE));
-      long offset = start.offset();
+      long offset = Math.max(start.offset(), getStartOffset());
       while (offset < end.offset()) {
         ByteReader frames = readBatches(offset, end.offset());
         offset += frames.getRemaining();

@@ -7,7 +7,8 @@ import org.lossmeter.database.format.ByteWriter;
 
 /**
  * The reply to {@code SNAPSHOT}: where the rows of the state or the log are at one instant. The
- * reply is empty instead if the log lacks the requested start position.
+ * reply is empty instead if the log lacks the requested start position. From position 0, a snapshot
+ * of the log begins with its unpurged part.
  *
  * @param rowCount lets a reader detect an incomplete read; it never replaces reading the rows
  * @param boundaries ascending frame boundaries from the snapshot's start to its end

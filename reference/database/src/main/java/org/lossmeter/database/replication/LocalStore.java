@@ -10,6 +10,7 @@ import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.runtime.BackgroundWorker;
 import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.Scheduler;
+import org.lossmeter.database.state.IncomingSegment;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationSettings;
@@ -31,6 +32,7 @@ final class LocalStore implements Closeable {
   private boolean syncScheduled;
   private boolean applyStalled;
   private boolean diskVerified;
+  private boolean transferRunning;
 
   /** Recovers the files. {@code progressListener} runs after each fsync and each state flush. */
   LocalStore(NodeOptions options, NodeEnvironment environment, IoTask progressListener)
@@ -48,7 +50,8 @@ final class LocalStore implements Closeable {
         saveTermState(configured);
       }
     }
-    this.log = new WriteAheadLog(environment.storage(), options.partBytes());
+    this.log =
+        new WriteAheadLog(environment.storage(), options.partBytes(), options.logRetentionBytes());
     this.state =
         new StateStore(
             environment.storage(),
@@ -57,7 +60,7 @@ final class LocalStore implements Closeable {
             options.memtableBytes(),
             options.partBytes(),
             () -> scheduler.scheduleTask(0, progressListener));
-    log.recover(state.getCheckpointHistory(), () -> saveTermState(termState.withCaughtUp(false)));
+    log.recover(state.getCheckpointHistory(), this::markIncomplete);
     this.synced = log.getEnd();
   }
 
@@ -103,6 +106,33 @@ final class LocalStore implements Closeable {
     diskVerified = true;
   }
 
+  /** Records that the log may lack what this node has confirmed. */
+  private void markIncomplete() throws IOException {
+    saveTermState(termState.withCaughtUp(false));
+    diskVerified = false;
+  }
+
+  /** Suspends applying until {@link #endTransfer}, and returns where the transfer must begin. */
+  LogPosition startTransfer() throws IOException {
+    transferRunning = true;
+    return state.prepareTransfer();
+  }
+
+  void endTransfer() {
+    transferRunning = false;
+  }
+
+  /** Adds a complete segment to the state. It replaces the log if it reaches beyond its end. */
+  void installSegment(IncomingSegment segment) throws IOException {
+    // The checkpoint may describe only a durable log.
+    syncLog();
+    state.installSegment(segment);
+    if (state.getApplied().offset() > log.getEnd().offset()) {
+      log.restartAfter(state.getCheckpointHistory());
+      synced = log.getEnd();
+    }
+  }
+
   void appendBatches(ByteReader frames) throws IOException {
     log.appendBatches(frames);
     requestSync();
@@ -122,7 +152,7 @@ final class LocalStore implements Closeable {
   }
 
   void applyLog(long endOffset, LongConsumer lengthListener) throws IOException {
-    if (!applyStalled) {
+    if (!applyStalled && !transferRunning) {
       state.applyLog(endOffset, lengthListener);
     }
   }
@@ -132,7 +162,10 @@ final class LocalStore implements Closeable {
     applyLog(getConfirmedOffset(), listLength -> {});
   }
 
-  /** Removes the records after {@code end}, if any, and records an event of {@code eventKind}. */
+  /**
+   * Removes the records after {@code end}, if any, and records an event of {@code eventKind}. If
+   * the log that would rebuild the state up to {@code end} is purged, the log ends earlier.
+   */
   void truncate(LogPosition end, String eventKind) throws IOException {
     long recordCount = log.getEnd().recordCount() - end.recordCount();
     if (recordCount == 0) {
@@ -140,8 +173,13 @@ final class LocalStore implements Closeable {
     }
     syncWorker.awaitIdle();
     state.rollBack(end);
-    log.truncate(end);
-    synced = end;
+    if (state.getApplied().offset() < log.getStartOffset()) {
+      markIncomplete();
+      log.truncate(state.getApplied());
+    } else {
+      log.truncate(end);
+    }
+    synced = log.getEnd();
     environment
         .events()
         .recordEvent(

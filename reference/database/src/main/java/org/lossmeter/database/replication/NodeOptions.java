@@ -9,6 +9,7 @@ import org.lossmeter.settings.ReplicationSettings;
  * @param incarnation increases with every start of this node
  * @param memtableBytes the size at which applied rows are written to the state file
  * @param partBytes the size from which the log and the state continue in a new file
+ * @param logRetentionBytes the size of the log's end that no purge removes
  */
 public record NodeOptions(
     String name,
@@ -17,4 +18,5 @@ public record NodeOptions(
     Duration groupCommitInterval,
     boolean restartAsPrimary,
     int memtableBytes,
-    int partBytes) {}
+    int partBytes,
+    long logRetentionBytes) {}

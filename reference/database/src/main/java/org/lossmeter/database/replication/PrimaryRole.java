@@ -152,6 +152,10 @@ public final class PrimaryRole {
     }
     long nowNanos = scheduler.getNanoTime();
     long commitOffset = commitTracker.advanceCommitOffset(store.getConfirmedOffset(), nowNanos);
+    // A later primary may replace the backlog until a batch of this epoch is committed.
+    if (commitOffset > backlogEndOffset) {
+      store.getLog().markCommitted(commitOffset);
+    }
     appliedRecordCount = store.getState().getApplied().recordCount();
     pendingWrites.acknowledgeWrites(appliedRecordCount, 0);
     applyEndOffset = Math.max(applyEndOffset, commitOffset);

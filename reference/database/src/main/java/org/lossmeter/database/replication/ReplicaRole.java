@@ -3,11 +3,13 @@ package org.lossmeter.database.replication;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.runtime.Link;
+import org.lossmeter.database.state.IncomingSegment;
 
 /** A node's time as a replica of one primary in one term. Confined to the node's thread. */
 final class ReplicaRole implements Link.Listener {
@@ -19,6 +21,7 @@ final class ReplicaRole implements Link.Listener {
   private final LocalStore store;
   private @Nullable Link link;
   private Messages.@Nullable Accept acceptance;
+  private @Nullable IncomingSegment segment;
   private List<String> replicaSet = List.of();
   private boolean subscribed;
   private long acknowledgedOffset;
@@ -52,6 +55,8 @@ final class ReplicaRole implements Link.Listener {
     if (link == null || !link.isOpen()) {
       subscribed = false;
       acceptance = null;
+      endTransfer();
+      store.applyConfirmedLog();
       link = environment.connector().connect(upstream, this);
     }
     sendAck();
@@ -74,10 +79,29 @@ final class ReplicaRole implements Link.Listener {
     if (acceptance == null && message instanceof Messages.Accept accept) {
       // An ack refers to the primary's log, so none may be sent until the divergent tail is gone.
       store.truncate(accept.commonEnd(), EventKinds.LOG_TRUNCATED);
+      if (!store.getLog().getEnd().equals(accept.commonEnd())) {
+        // The next subscription states the shorter log.
+        Objects.requireNonNull(link).close();
+        return;
+      }
       acceptance = accept;
       replicaSet = accept.replicaSet();
     } else if (acceptance != null && message instanceof Messages.Batches batches) {
+      endTransfer();
       store.appendBatches(batches.frames());
+    } else if (acceptance != null && message instanceof Messages.Committed committed) {
+      store.getLog().markCommitted(Math.min(committed.offset(), store.getLog().getEnd().offset()));
+    } else if (acceptance != null && message instanceof Messages.LogPurged) {
+      Objects.requireNonNull(link)
+          .sendMessage(new Messages.RequestState(store.startTransfer()).encode());
+    } else if (acceptance != null && message instanceof Messages.Segment next) {
+      segment = store.getState().receiveSegment(next.header());
+    } else if (segment != null && message instanceof Messages.Chunk next) {
+      segment.appendChunk(next.chunk());
+      if (segment.isComplete()) {
+        store.installSegment(segment);
+        segment = null;
+      }
     } else {
       throw new MalformedDataException("replica of " + upstream + " did not expect " + message);
     }
@@ -101,8 +125,14 @@ final class ReplicaRole implements Link.Listener {
 
   void stop() {
     stopped = true;
+    endTransfer();
     if (link != null) {
       link.close();
     }
+  }
+
+  private void endTransfer() {
+    segment = null;
+    store.endTransfer();
   }
 }

@@ -64,6 +64,11 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
     this.dispatcher = dispatcher;
   }
 
+  /** {@code listener} may run on any thread. */
+  void addCloseListener(Runnable listener) {
+    channel.closeFuture().addListener(closed -> listener.run());
+  }
+
   @Override
   public void receiveBytes(byte[] bytes, int length) {
     if (!finished) {

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bulk reads. {@code SNAPSHOT} divides a file into parts of similar size, whatever the key skew,
- * and {@code EXPORT} streams any run of parts from a thread of its own.
+ * and {@code EXPORT} streams any run of parts from a thread of its own. No purge removes the log of
+ * a snapshot while its connection is open.
  */
 final class ExportCommands {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExportCommands.class);
@@ -52,11 +53,19 @@ final class ExportCommands {
   /** Encodes on an export loop: on a busy core, a full memtable would block probes for seconds. */
   void sendSnapshot(ByteSlices request, ClientConnection connection) {
     LogPosition start = parseStart(request, 2);
-    if (!node.getLog().getHistory().contains(start)) {
+    boolean logSelected = isLogSelected(request);
+    if (logSelected && start.equals(LogPosition.START)) {
+      start = node.getState().findLogStart();
+    }
+    if (!node.getLog().getHistory().contains(start)
+        || (logSelected && node.getState().isLogPurged(start.offset()))) {
       Resp.writeBulk(connection.getOutput(), "");
       return;
     }
-    Supplier<Snapshot> snapshot = isLogSelected(request) ? captureLog(start) : captureState(start);
+    if (logSelected) {
+      connection.addCloseListener(node.getLog().pinOffset(start.offset()));
+    }
+    Supplier<Snapshot> snapshot = logSelected ? captureLog(start) : captureState(start);
     connection.sendDeferredBulk(
         CompletableFuture.supplyAsync(
             () -> {

@@ -13,9 +13,9 @@ import org.lossmeter.database.state.Checkpoint.Boundary;
 import org.lossmeter.storage.StorageFile;
 
 /**
- * Verifies the checksums of a checkpoint's segments, in the log and in the state file. It reads no
- * segment whose files still have the {@link Boundary#verifiedVersion}, so the time of a restart
- * does not depend on the size of the files.
+ * Verifies the checksums of a checkpoint's segments, in the unpurged log and in the state file. It
+ * reads no segment whose files still have the {@link Boundary#verifiedVersion}, so the time of a
+ * restart does not depend on the size of the files.
  */
 record FileVerifier(WriteAheadLog log, StorageFile stateFile) {
   private static final int CHUNK_BYTES = 256 << 10;
@@ -31,10 +31,12 @@ record FileVerifier(WriteAheadLog log, StorageFile stateFile) {
     for (Boundary end : boundaries.subList(1, boundaries.size())) {
       Boundary start = intact.get(intact.size() - 1);
       String version = readVersion(start, end);
+      // The version of a purged segment is a suffix of the one that it had before.
       boolean readRequired =
-          version == null ? includeUnversioned : !version.equals(end.verifiedVersion());
+          version == null ? includeUnversioned : !end.verifiedVersion().endsWith(version);
       if (readRequired
-          && !(log.isIntact(start.position(), end.position()) && isStateIntact(start, end))) {
+          && !((isPurged(start) || log.isIntact(start.position(), end.position()))
+              && isStateIntact(start, end))) {
         break;
       }
       intact.add(end.withVerifiedVersion(version == null ? Boundary.UNVERIFIED : version));
@@ -44,9 +46,15 @@ record FileVerifier(WriteAheadLog log, StorageFile stateFile) {
 
   private @Nullable String readVersion(Boundary start, Boundary end) throws IOException {
     String logVersion =
-        log.getFile().readVersion(start.position().offset(), end.position().offset());
+        isPurged(start)
+            ? ""
+            : log.getFile().readVersion(start.position().offset(), end.position().offset());
     String stateVersion = stateFile.readVersion(start.stateOffset(), end.stateOffset());
-    return logVersion == null || stateVersion == null ? null : logVersion + stateVersion;
+    return logVersion == null || stateVersion == null ? null : logVersion + "|" + stateVersion;
+  }
+
+  private boolean isPurged(Boundary start) {
+    return start.position().offset() < log.getStartOffset();
   }
 
   private boolean isStateIntact(Boundary start, Boundary end) throws IOException {

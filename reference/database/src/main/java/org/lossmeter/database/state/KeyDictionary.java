@@ -45,6 +45,15 @@ final class KeyDictionary {
     return fields.toByteArray();
   }
 
+  /** Returns the part of {@link #encodeKeys()} from {@code startId} to before {@code endId}. */
+  byte[] encodeKeys(int startId, int endId) {
+    return Arrays.copyOfRange(fields.getArray(), findFieldOffset(startId), findFieldOffset(endId));
+  }
+
+  private int findFieldOffset(int keyId) {
+    return keyId == getKeyCount() ? fields.getLength() : fieldOffsets.getInt(keyId);
+  }
+
   int getKeyCount() {
     return fieldOffsets.getCount();
   }

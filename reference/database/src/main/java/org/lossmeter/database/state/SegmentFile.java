@@ -45,7 +45,8 @@ final class SegmentFile implements Closeable {
   }
 
   /**
-   * Loads the checkpoint. It ends before the first damaged segment, and the log rebuilds the rest.
+   * Loads the checkpoint. It ends before the first damaged segment. The log rebuilds the rest, or
+   * the primary if the log is purged.
    */
   Recovery recover() throws IOException {
     byte[] content = storage.readFile(CHECKPOINT_FILE_NAME);
@@ -58,11 +59,16 @@ final class SegmentFile implements Closeable {
         saveCheckpoint(Checkpoint.EMPTY, new byte[0]);
       }
     }
-    long stateOffset = recovery.checkpoint().getEnd().stateOffset();
+    discardUnfinishedSegment(recovery.checkpoint());
+    return recovery;
+  }
+
+  /** Removes the bytes that an interrupted flush or transfer left after {@code checkpoint}. */
+  void discardUnfinishedSegment(Checkpoint checkpoint) throws IOException {
+    long stateOffset = checkpoint.getEnd().stateOffset();
     if (stateOffset < file.getLength()) {
       file.truncate(stateOffset);
     }
-    return recovery;
   }
 
   /** Appends {@code memtable} durably. The log must be durable through {@code history}. */
@@ -70,6 +76,7 @@ final class SegmentFile implements Closeable {
       Checkpoint base, Memtable memtable, LogHistory history, byte[] encodedKeys, int keyCount)
       throws IOException {
     ListIndex index = base.index().copyWithKeyCount(keyCount);
+    discardUnfinishedSegment(base);
     SegmentEncoder.writeSegment(memtable, index, file);
     file.sync();
     List<Checkpoint.Boundary> intact =
@@ -81,6 +88,15 @@ final class SegmentFile implements Closeable {
     Checkpoint checkpoint =
         base.withBoundaries(intact).withSegment(file.getLength(), history, index);
     saveCheckpoint(checkpoint, encodedKeys);
+    return checkpoint;
+  }
+
+  /** Makes the complete {@code segment} durable, and extends {@code base} by it. */
+  Checkpoint commitSegment(Checkpoint base, IncomingSegment segment) throws IOException {
+    file.sync();
+    Checkpoint checkpoint =
+        base.withSegment(file.getLength(), segment.getHeader().history(), segment.getIndex());
+    saveCheckpoint(checkpoint, segment.getEncodedKeys());
     return checkpoint;
   }
 

@@ -113,6 +113,34 @@ public final class StateStore implements Closeable {
     if (checkpoint.getEnd().position().offset() > position.offset()) {
       checkpoint = segments.removeSegments(checkpoint, position.offset(), encodedKeys);
     }
+    resetToCheckpoint(encodedKeys);
+  }
+
+  /**
+   * Returns the position at which a state transfer must begin. The caller must not apply the log
+   * again until the transfer has ended.
+   */
+  public LogPosition prepareTransfer() throws IOException {
+    flushWorker.awaitIdle();
+    return checkpoint.getEnd().position();
+  }
+
+  /** Must follow {@link #prepareTransfer}. */
+  public IncomingSegment receiveSegment(SegmentHeader header) throws IOException {
+    return new IncomingSegment(segments, checkpoint, keys, header);
+  }
+
+  /** Durably adds the complete {@code segment}, which holds the rows of the memtable too. */
+  public void installSegment(IncomingSegment segment) throws IOException {
+    checkpoint = segments.commitSegment(checkpoint, segment);
+    resetToCheckpoint(segment.getEncodedKeys());
+  }
+
+  KeyDictionary getKeys() {
+    return keys;
+  }
+
+  private void resetToCheckpoint(byte[] encodedKeys) {
     activeMemtable.clear();
     lengths = new ListLengths(checkpoint.index());
     keys = KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount());
@@ -166,9 +194,27 @@ public final class StateStore implements Closeable {
 
   /** Returns the last segment boundary at or before {@code start}, and all later ones. */
   public List<Checkpoint.Boundary> listBoundariesFrom(LogPosition start) {
+    return listBoundariesFrom(start.offset());
+  }
+
+  /** Returns whether {@code logOffset} precedes {@link #findLogStart}. */
+  public boolean isLogPurged(long logOffset) {
+    return listBoundariesFrom(logOffset).get(0).position().offset() < log.getStartOffset();
+  }
+
+  /** Returns the first segment boundary from which the log is whole, and so verified. */
+  public LogPosition findLogStart() {
+    return listBoundariesFrom(log.getStartOffset()).stream()
+        .map(Checkpoint.Boundary::position)
+        .filter(position -> position.offset() >= log.getStartOffset())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Checkpoint.Boundary> listBoundariesFrom(long logOffset) {
     List<Checkpoint.Boundary> boundaries = checkpoint.boundaries();
     int index = boundaries.size() - 1;
-    while (boundaries.get(index).position().offset() > start.offset()) {
+    while (boundaries.get(index).position().offset() > logOffset) {
       index--;
     }
     return boundaries.subList(index, boundaries.size());
@@ -228,7 +274,12 @@ public final class StateStore implements Closeable {
     private final int keyCount = keys.getKeyCount();
     private Checkpoint result = checkpoint;
 
+    /** A rollback replays the log from a segment boundary, so the purge ends at one. */
+    private final Closeable purgedFiles =
+        log.purgeBefore(listBoundariesFrom(log.computePurgeLimit()).get(0).position().offset());
+
     void writeSegment() throws IOException {
+      purgedFiles.close();
       log.sync();
       result = segments.appendSegment(result, flushingMemtable, history, encodedKeys, keyCount);
     }

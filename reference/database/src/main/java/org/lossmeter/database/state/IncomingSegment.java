@@ -1,0 +1,73 @@
+package org.lossmeter.database.state;
+
+import java.io.IOException;
+import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteWriter;
+import org.lossmeter.database.format.MalformedDataException;
+
+/**
+ * Appends the chunks of an {@link OutgoingSegment} to the state file. They are no part of the state
+ * until {@link StateStore#installSegment} has saved the checkpoint. Confined to the node's thread.
+ */
+public final class IncomingSegment {
+  private final SegmentFile segments;
+  private final SegmentHeader header;
+  private final ListIndex index;
+  private final ByteWriter encodedKeys = new ByteWriter();
+  private final Block block = new Block();
+  private int missingKeyBytes;
+  private int chunkCount;
+
+  IncomingSegment(SegmentFile segments, Checkpoint base, KeyDictionary keys, SegmentHeader header)
+      throws IOException {
+    if (header.startOffset() != base.getEnd().stateOffset()
+        || !header.history().contains(base.getEnd().position())) {
+      throw new MalformedDataException(header + " does not follow " + base.getEnd());
+    }
+    this.segments = segments;
+    this.header = header;
+    this.index = base.index().copyWithKeyCount(header.keyCount());
+    this.missingKeyBytes = header.keyBytes();
+    byte[] olderKeys = keys.encodeKeys(0, base.getEnd().keyCount());
+    encodedKeys.writeBytes(olderKeys, 0, olderKeys.length);
+    segments.discardUnfinishedSegment(base);
+  }
+
+  public void appendChunk(SegmentChunk next) throws IOException {
+    if (next.segmentOffset() != header.startOffset() || next.index() != chunkCount) {
+      throw new MalformedDataException(next + " is not chunk " + chunkCount + " of " + header);
+    }
+    chunkCount++;
+    ByteReader chunk = next.bytes();
+    if (missingKeyBytes > 0) {
+      missingKeyBytes -= chunk.getRemaining();
+      encodedKeys.writeBytes(chunk.getArray(), chunk.getOffset(), chunk.getRemaining());
+      return;
+    }
+    long chunkEndOffset = segments.getFile().getLength() + chunk.getRemaining();
+    for (ByteReader blocks = chunk.duplicate(); blocks.hasRemaining(); ) {
+      long blockOffset = chunkEndOffset - blocks.getRemaining();
+      block.readFrom(blocks);
+      for (int run = 0; run < block.getRunCount(); run++) {
+        index.addRun(block.getKeyId(run), block.getRowCount(run), blockOffset);
+      }
+    }
+    segments.getFile().append(chunk.asByteBuffer());
+  }
+
+  public boolean isComplete() {
+    return segments.getFile().getLength() == header.endOffset();
+  }
+
+  SegmentHeader getHeader() {
+    return header;
+  }
+
+  ListIndex getIndex() {
+    return index;
+  }
+
+  byte[] getEncodedKeys() {
+    return encodedKeys.toByteArray();
+  }
+}
