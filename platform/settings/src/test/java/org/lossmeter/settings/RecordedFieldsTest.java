@@ -38,7 +38,7 @@ class RecordedFieldsTest {
               "load={rate: auto, workload: transfer, retries: 2, on_timeout: close, tap: 'a:1'}",
               "fault={type: one-way-partition, direction: inbound, duration: 5s, at: 1s}"),
           List.of(
-              "database={type: routed, nodes: 5}",
+              "database={type: routed, nodes: 5, log_retention_bytes: 1000}",
               "failover.tool=ours",
               "load={writes: 100000000, sql: orders, application: payments, wait_for_fsync: true}",
               "fault={type: pause, count: 3, varied: true, replay_round: 2}"),
@@ -72,11 +72,7 @@ class RecordedFieldsTest {
   @Test
   void statedRateReplacesARecordedAutoRate() throws IOException {
     TrialSettings settings =
-        SettingsLoader.load(
-            null,
-            List.of("database.log_retention_bytes=1000", "database.nodes=5", "load.rate=auto"),
-            8,
-            RESOLVER);
+        SettingsLoader.load(null, List.of("database.nodes=5", "load.rate=auto"), 8, RESOLVER);
 
     assertThat(reloadSettings(settings, "load.rate=500")).isEqualTo(settings.withRate(500));
   }
