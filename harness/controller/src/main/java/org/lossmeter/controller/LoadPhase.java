@@ -132,6 +132,7 @@ final class LoadPhase {
     if (recovered.isPresent()) {
       context.clock().startAt(elapsedMillis);
       startMonitor.run();
+      harnessFaults.adoptSteps(recovered.get().harnessSteps());
       return publishEnd(recovered.get());
     }
     return loadStart

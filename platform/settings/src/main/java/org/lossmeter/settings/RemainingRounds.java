@@ -30,7 +30,7 @@ public final class RemainingRounds {
             ? new RoundSchedule(planned).computeOffset(1)
             : fault.at();
     Boolean varied =
-        fault.varied() == null && roundCount == 1 && FaultReader.isPreset(fault.type())
+        (fault.varied() == null && roundCount == 1 && FaultReader.isPreset(fault.type()))
             ? Boolean.TRUE
             : fault.varied();
     return planned

@@ -55,10 +55,12 @@ final class SegmentJoin {
     rounds.add(round.withRestore(List.of()));
     long endMillis = last ? Long.MAX_VALUE : round.findEndMillis();
     roles.addAll(selectUntil(endMillis, observed.roles(), RoleObservation::millis));
-    events.addAll(
-        selectUntil(endMillis, segment.events(), event -> event.readNumber(Event.MILLIS, 0)));
+    selectUntil(endMillis, segment.events(), event -> event.readNumber(Event.MILLIS, 0)).stream()
+        .filter(event -> !event.kind().equals(EventKinds.AGENT_PAUSED))
+        .forEachOrdered(events::add);
+    addEventsOfKind(EventKinds.AGENT_PAUSED, List.of(segment));
     if (round.read() == null) {
-      addEarlierDeadlines(versions);
+      addEventsOfKind(EventKinds.DEADLINE_EXPIRED, versions);
     }
     startMillis = endMillis;
     outcomes.appendNewWrites(segment.outcomes());
@@ -80,11 +82,14 @@ final class SegmentJoin {
         .toList();
   }
 
-  /** A successor does not see a deadline expire again if the rounds have ended. */
-  private void addEarlierDeadlines(List<Recording> versions) {
+  /**
+   * Adds events that a later segment may lack. A successor does not see a deadline expire again if
+   * the rounds have ended, and may not get an agent's pause that outlasted a round's read.
+   */
+  private void addEventsOfKind(String kind, List<Recording> versions) {
     versions.stream()
         .flatMap(version -> version.events().stream())
-        .filter(event -> event.kind().equals(EventKinds.DEADLINE_EXPIRED))
+        .filter(event -> event.kind().equals(kind))
         .filter(event -> !events.contains(event))
         .forEachOrdered(events::add);
   }

@@ -22,6 +22,7 @@ public final class HarnessFaults {
   private final List<ScheduledFault> faults = new ArrayList<>();
   private final CompletableFuture<Void> referenceStep = new CompletableFuture<>();
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+  private List<StepObservation> adoptedSteps = List.of();
 
   record Report(List<StepObservation> steps) {}
 
@@ -91,6 +92,11 @@ public final class HarnessFaults {
     }
   }
 
+  /** Takes the place of {@link #scheduleFaults} if an earlier controller ended the load. */
+  public void adoptSteps(List<StepObservation> steps) {
+    adoptedSteps = steps;
+  }
+
   /** Starts the faults that are timed with the database fault's reference step. */
   public void signalReferenceStep() {
     referenceStep.complete(null);
@@ -108,7 +114,10 @@ public final class HarnessFaults {
 
   /** Like {@link #awaitSteps}, without waiting. */
   public List<StepObservation> listStepsSoFar() {
-    return faults.stream().flatMap(fault -> fault.listStepsSoFar().stream()).toList();
+    return Stream.concat(
+            adoptedSteps.stream(),
+            faults.stream().flatMap(fault -> fault.listStepsSoFar().stream()))
+        .toList();
   }
 
   /**

@@ -13,6 +13,7 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WriteClass;
@@ -101,6 +102,9 @@ final class FindingsChecker {
 
   /** Ends the attempt after its last closed segment, as a lost machine would. */
   private void checkKeptRounds(Recording recording, TrialResult result) {
+    // A write that disappears counts in the round that first lacks it.
+    boolean movedWrites =
+        result.anomalies().stream().anyMatch(anomaly -> anomaly.kind() == Anomaly.Kind.DISAPPEARED);
     SegmentList unsealed = new SegmentList();
     segments.listSegments().stream()
         .filter(segment -> segment.id().kind() != SegmentId.Kind.SEALED)
@@ -118,10 +122,11 @@ final class FindingsChecker {
       TrialResult.Round expected = result.rounds().get(kept.number() - 1);
       if (kept.number() < result.rounds().size() && !expected.reasons().contains(Reason.ANOMALY)) {
         TrialInvariant.KEPT_ROUND_AGREES_WITH_RESULT.check(
-            // An unanswered write may still arrive after the last closed round.
             kept.verdict() == expected.verdict()
-                && listConclusions(kept.toFindings(true, List.of()))
-                    .equals(listConclusions(expected.toFindings(true, List.of()))),
+                && kept.reasons().equals(expected.reasons())
+                && kept.lossBounds().equals(expected.lossBounds())
+                && (movedWrites
+                    || kept.counts().countAcknowledged() == expected.counts().countAcknowledged()),
             kept + " instead of " + expected);
       }
     }

@@ -13,6 +13,7 @@ import static org.lossmeter.simulation.trial.MachineFailure.Kind.STOPPED_PROCESS
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
@@ -50,6 +51,43 @@ class MachineScenarioTest {
                 assertThat(run.getResult().keptRounds())
                     .extracting(TrialResult.Round::verdict)
                     .containsExactly(Verdict.ZERO_LOSS, Verdict.ZERO_LOSS, Verdict.ZERO_LOSS));
+  }
+
+  /** The successor publishes the last segment, and has not run the harness fault itself. */
+  @Test
+  void keptRoundHasTheHarnessFaultOfAnEarlierController() {
+    NamedScenario.createSafePreset(
+            "kill-9",
+            2,
+            "harness_faults=[{steps: [{action: link-stall, target: worker-2, peers: databases, duration: 300ms}]}]")
+        .addMachineFailure(REFUSING, "controller", 1, Stage.SEAL, 0, 0)
+        .runUntilReached(
+            "another controller finished the trial",
+            run -> run.countMachineFailures() == 1 && run.hasReason(1, Reason.UNDER_LOAD));
+  }
+
+  @Test
+  void keptRoundHasTheAgentsPauseThatOutlastedItsRead() {
+    NamedScenario.createSafePreset("kill-9", 2)
+        .addMachineFailure(
+            random ->
+                new MachineFailure(
+                    SLOW_AGENT,
+                    "failover-manager",
+                    1,
+                    Stage.STEP,
+                    random.nextInt(500),
+                    random.nextInt(3_000, 9_000)))
+        .runUntilReached(
+            "the pause ended after the read of round 1",
+            run ->
+                run.hasReason(1, Reason.UNPLANNED_DATABASE_FAULT)
+                    && run.summary().recording().events().stream()
+                        .anyMatch(
+                            event ->
+                                event.kind().equals(EventKinds.AGENT_PAUSED)
+                                    && event.readNumber(Event.MILLIS, 0)
+                                        > run.getObservations().getRound(1).findEndMillis()));
   }
 
   /** The failure of the database's machine is noticed first, and so is the attempt's reason. */
