@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import org.lossmeter.common.Endpoint;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -58,6 +59,11 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
       return NodeControl.isWritable(session);
     }
     return NodeControl.queryControl(session).isPrimary() && flavor.usesCurrentGtidSource(session);
+  }
+
+  @Override
+  public Endpoint queryServerAddress(SqlSession session) throws SQLException {
+    return Endpoint.parse(session.queryText("SELECT CONCAT(@@bind_address, ':', @@port)"));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import org.lossmeter.settings.reader.OverrideFormatter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,6 +117,13 @@ class CommandToolTest {
     assertThatThrownBy(() -> Adapters.validateSettings(loadSettings(entry, override)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void overridesNameTheToolWithoutItsDefinition() throws IOException {
+    assertThat(OverrideFormatter.formatOverrides(loadSettings("{start: ./daemon}")))
+        .contains("failover.tool=ours")
+        .noneMatch(override -> override.startsWith("failover.definition"));
   }
 
   @Test

@@ -131,7 +131,7 @@ public final class SqlWriteClient implements WriteClient {
 
   private String locateNode(String peer, SqlSession session) throws SQLException, IOException {
     AttemptPlan plan = dialer.getPlan();
-    if (NodeResolver.isNeeded(plan.settings())) {
+    if (plan.settings().database().endpoint() != null) {
       return resolveIdentity(dialect.queryServerIdentity(session));
     }
     if (plan.getProcess(peer).role() == Role.DATABASE) {

@@ -86,6 +86,7 @@ public final class OverrideFormatter {
       values.remove("fault.steps");
     }
     values.remove("database.sizes");
+    values.remove("failover.definition");
     values.remove("database.unread_files");
     if (values.remove("load.auto_rate") != null) {
       values.put("load.rate", TextNode.valueOf("auto"));
