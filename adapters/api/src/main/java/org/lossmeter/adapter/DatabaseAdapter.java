@@ -5,11 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.lossmeter.common.UsageException;
-import org.lossmeter.recording.cause.LossCause;
-import org.lossmeter.recording.cause.LossMechanism;
 import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.settings.Action;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TimeoutAction;
@@ -20,7 +17,9 @@ import org.lossmeter.settings.topology.Topology;
 
 /**
  * Everything that the harness knows about one {@code database.type}. Found by {@link
- * java.util.ServiceLoader}.
+ * java.util.ServiceLoader}. An adapter adds optional capabilities by also implementing {@link
+ * ApplicationSupport}, {@link LossCauseSupport}, {@link NodeUsageSupport} or {@link
+ * OperatorSupport}.
  */
 public interface DatabaseAdapter extends DatabaseType {
   String getType();
@@ -94,47 +93,4 @@ public interface DatabaseAdapter extends DatabaseType {
   ClusterObserver createClusterObserver(AdapterContext context);
 
   RowReader createRowReader(AdapterContext context);
-
-  /**
-   * Returns whether any attempt may be loading or polling {@code node} of an attached cluster. A
-   * rebooted machine leaves open sessions, so those that were idle for a minute do not count.
-   * Without this check, a restarted owner agent cleans up at once.
-   */
-  default boolean isNodeInUse(AdapterContext context, String node) throws IOException {
-    return false;
-  }
-
-  /**
-   * Returns the ways in which {@code server} can lose writes under its reported settings, besides
-   * those that the {@code replication.*} and {@code failover.*} settings show. The recording stores
-   * them, and a report names one only if a round's observations show its mechanism at work.
-   */
-  default List<LossCause> listPossibleCauses(TrialSettings settings, ServerObservation server) {
-    return List.of();
-  }
-
-  /**
-   * Returns the literal texts by which a server's log shows a mechanism. Only these texts are
-   * recorded, never the rest of a line.
-   */
-  default Map<String, LossMechanism> getLossLogTexts() {
-    return Map.of();
-  }
-
-  /**
-   * Returns the literal texts by which a failover tool logs why it does not promote a node, each
-   * with a clause that explains it. A report quotes them if no failover happened.
-   */
-  default Map<String, String> getPromotionObstacleLogTexts() {
-    return Map.of();
-  }
-
-  /** Returns the actions that {@link #createNodeOperator} can apply. */
-  default Set<Action> listServerCommands() {
-    return Set.of();
-  }
-
-  default NodeOperator createNodeOperator(AdapterContext context) throws IOException {
-    throw new IOException("database.type " + getType() + " has no operator commands");
-  }
 }

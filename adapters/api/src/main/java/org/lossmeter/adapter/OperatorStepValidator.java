@@ -16,7 +16,8 @@ final class OperatorStepValidator {
     for (FaultStep step : settings.fault().steps()) {
       String prefix = "step %s (%s): ".formatted(step.name(), step.action().getLabel());
       if (step.parameters() instanceof ServerActions.Command
-          && !adapter.listServerCommands().contains(step.action())) {
+          && !(adapter instanceof OperatorSupport support
+              && support.listServerCommands().contains(step.action()))) {
         errors.add(prefix + "it is not supported for database.type " + adapter.getType());
       } else if (step.parameters() instanceof ServerActions.ChangeSetting change) {
         adapter

@@ -11,6 +11,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.NodeLauncher;
+import org.lossmeter.adapter.NodeUsageSupport;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -22,7 +23,7 @@ import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
 /** Launches {@link AppenderMain} as database-1, a forking shell as database-2, and fails for 3. */
-public final class FakeAdapter implements DatabaseAdapter, NodeLauncher {
+public final class FakeAdapter implements DatabaseAdapter, NodeUsageSupport, NodeLauncher {
   static final String NEWER_LOG_FILE = "log.1";
 
   /** Files beside an attached cluster's password file, which set the result of a usage query. */

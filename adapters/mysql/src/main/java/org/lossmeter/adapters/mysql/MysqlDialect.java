@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import org.lossmeter.common.Endpoint;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
 import org.mariadb.jdbc.util.constants.ServerStatus;

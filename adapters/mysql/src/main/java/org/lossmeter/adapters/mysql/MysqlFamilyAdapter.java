@@ -14,8 +14,11 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
+import org.lossmeter.adapter.LossCauseSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeOperator;
+import org.lossmeter.adapter.NodeUsageSupport;
+import org.lossmeter.adapter.OperatorSupport;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -38,7 +41,12 @@ import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
 /** What the adapters for MySQL and MariaDB share. */
-abstract class MysqlFamilyAdapter implements DatabaseAdapter, ApplicationSupport {
+abstract class MysqlFamilyAdapter
+    implements DatabaseAdapter,
+        LossCauseSupport,
+        NodeUsageSupport,
+        OperatorSupport,
+        ApplicationSupport {
   private static final long RESIDENT_BYTES = 768L << 20;
   private static final long INSTALLED_BYTES = 256L << 20;
   private static final double IDLE_CORES = 0.1;

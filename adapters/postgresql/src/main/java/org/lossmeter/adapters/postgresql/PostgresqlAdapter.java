@@ -14,8 +14,11 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.FailoverTool;
+import org.lossmeter.adapter.LossCauseSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeOperator;
+import org.lossmeter.adapter.NodeUsageSupport;
+import org.lossmeter.adapter.OperatorSupport;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -44,7 +47,12 @@ import org.lossmeter.settings.topology.Topology;
 /**
  * The adapter for {@code database.type: postgresql}: streaming replication, version 14 or later.
  */
-public final class PostgresqlAdapter implements DatabaseAdapter, ApplicationSupport {
+public final class PostgresqlAdapter
+    implements DatabaseAdapter,
+        LossCauseSupport,
+        NodeUsageSupport,
+        OperatorSupport,
+        ApplicationSupport {
   static final String SERVER_PROGRAM = "postgres";
 
   static final MinimumVersion MINIMUM_VERSION = new MinimumVersion("PostgreSQL", "14");

@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.postgresql;
 
-import org.lossmeter.settings.reader.OverrideFormatter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +24,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.ToolDefinition;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.reader.OverrideFormatter;
 
 /** What {@code failover.tool} makes of an entry in {@code failover_tools}, without a server. */
 class CommandToolTest {

@@ -14,8 +14,11 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.FailoverTool;
+import org.lossmeter.adapter.LossCauseSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeOperator;
+import org.lossmeter.adapter.NodeUsageSupport;
+import org.lossmeter.adapter.OperatorSupport;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
@@ -37,7 +40,8 @@ import org.lossmeter.settings.TimeoutAction;
 import org.lossmeter.settings.TrialSettings;
 
 /** The adapter for {@code database.type: redis}. */
-public class RedisAdapter implements DatabaseAdapter {
+public class RedisAdapter
+    implements DatabaseAdapter, LossCauseSupport, NodeUsageSupport, OperatorSupport {
   /** Every release of Valkey has a higher number. */
   static final MinimumVersion MINIMUM_VERSION = new MinimumVersion("Redis", "6.2");
 

@@ -91,7 +91,8 @@ class SupervisorScriptTest {
     Files.writeString(directory.resolve("daemon"), daemonScript);
     Files.writeString(directory.resolve("shutdown-signal"), "TERM");
     supervisor =
-        new ProcessBuilder("sh", directory.resolve("lossmeter-supervise").toString(), "sleep", "600")
+        new ProcessBuilder(
+                "sh", directory.resolve("lossmeter-supervise").toString(), "sleep", "600")
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("output.log").toFile())

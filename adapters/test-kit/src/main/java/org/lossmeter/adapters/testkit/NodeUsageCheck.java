@@ -13,9 +13,10 @@ import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.NodeUsageSupport;
 import org.lossmeter.process.BlockingTasks;
 
-/** Checks {@link DatabaseAdapter#isNodeInUse}. */
+/** Checks {@link NodeUsageSupport#isNodeInUse}. */
 public final class NodeUsageCheck {
   private NodeUsageCheck() {}
 
@@ -23,14 +24,14 @@ public final class NodeUsageCheck {
   public static void checkNodeUsage(ServerCluster cluster, DatabaseLogin login) throws IOException {
     AdapterContext context = cluster.createAttachedContext(login);
     DatabaseAdapter adapter = Adapters.find(context.plan().settings().database().type());
+    NodeUsageSupport usage = (NodeUsageSupport) adapter;
     cluster.getObserver().close();
     await()
         .atMost(TIMEOUT)
-        .until(
-            () -> !adapter.isNodeInUse(context, NODE_1) && !adapter.isNodeInUse(context, NODE_2));
+        .until(() -> !usage.isNodeInUse(context, NODE_1) && !usage.isNodeInUse(context, NODE_2));
 
     ServerCluster.awaitReply(cluster.sendWrite(NODE_1, "value"));
-    assertThat(adapter.isNodeInUse(context, NODE_1)).as("a primary under load").isTrue();
+    assertThat(usage.isNodeInUse(context, NODE_1)).as("a primary under load").isTrue();
 
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
       await("a polled replica")
@@ -38,7 +39,7 @@ public final class NodeUsageCheck {
           .until(
               () -> {
                 CompletableFuture<Boolean> inUse =
-                    BlockingTasks.callAsync(() -> adapter.isNodeInUse(context, NODE_2));
+                    BlockingTasks.callAsync(() -> usage.isNodeInUse(context, NODE_2));
                 while (!inUse.isDone()) {
                   observer.getStatus(NODE_2);
                 }

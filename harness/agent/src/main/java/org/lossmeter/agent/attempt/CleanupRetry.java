@@ -7,6 +7,7 @@ import java.util.List;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.NodeUsageSupport;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
@@ -54,7 +55,8 @@ record CleanupRetry(Attempt attempt, AttemptPlan plan, AgentContext context) {
     try {
       for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
         try {
-          if (adapter.isNodeInUse(adapterContext, node.name())) {
+          if (adapter instanceof NodeUsageSupport usage
+              && usage.isNodeInUse(adapterContext, node.name())) {
             return true;
           }
         } catch (IOException e) {

@@ -10,6 +10,7 @@ import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.NodeOperator;
 import org.lossmeter.adapter.NodeProcess;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.OperatorSupport;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.RestoredProcess;
@@ -27,8 +28,13 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
     Effect runOn(NodeOperator operator, ManagedProcess target) throws IOException;
   }
 
+  /** Validation has refused every command for an adapter without {@link OperatorSupport}. */
+  private NodeOperator createOperator() throws IOException {
+    return ((OperatorSupport) adapter).createNodeOperator(context);
+  }
+
   Effect runCommand(Command command, ManagedProcess target) throws IOException {
-    try (NodeOperator operator = adapter.createNodeOperator(context)) {
+    try (NodeOperator operator = createOperator()) {
       return command.runOn(operator, target);
     }
   }
@@ -75,7 +81,7 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
         }
         for (String other : listOtherNodes(node)) {
           try (ClusterObserver observer = adapter.createClusterObserver(context);
-              NodeOperator reverter = adapter.createNodeOperator(context)) {
+              NodeOperator reverter = createOperator()) {
             if (observer.getStatus(other).primary()) {
               reverter.repointNode(node, other);
             }
@@ -124,7 +130,7 @@ public record ServerCommands(DatabaseAdapter adapter, AdapterContext context) {
           return;
         }
         NodeProcess process = new RestoredProcess(target);
-        try (NodeOperator reverter = adapter.createNodeOperator(context)) {
+        try (NodeOperator reverter = createOperator()) {
           if (process.isRunning()) {
             reverter.storeSetting(node, name, original);
           }

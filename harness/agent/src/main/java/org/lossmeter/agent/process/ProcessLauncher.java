@@ -89,7 +89,9 @@ public record ProcessLauncher(
       return false;
     }
     LocalConfiguration local = LocalConfiguration.load(options.localConfigurationFile());
-    return !local.binaryDirectories().isEmpty() || !local.adapterJars().isEmpty() || plan.settings().failover().hasCommandManager();
+    return !local.binaryDirectories().isEmpty()
+        || !local.adapterJars().isEmpty()
+        || plan.settings().failover().hasCommandManager();
   }
 
   /** Returns whether every process that must start before this one accepts connections. */

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.LossCauseSupport;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Polling;
@@ -242,7 +243,7 @@ final class StoredRecording implements RecordingPort {
     DatabaseAdapter adapter = Adapters.find(plan.settings().database().type());
     List<Event> all = new ArrayList<>(events);
     for (ServerObservation server : Objects.requireNonNull(trial.observations()).servers()) {
-      adapter
+      LossCauseSupport.of(adapter)
           .listPossibleCauses(plan.settings(), server)
           .forEach(cause -> all.add(cause.toEvent(server.node())));
     }

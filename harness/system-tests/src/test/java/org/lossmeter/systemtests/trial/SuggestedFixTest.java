@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.LossCauseSupport;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.settings.AckPoint;
@@ -52,7 +53,7 @@ class SuggestedFixTest {
     cluster.startConfiguredCluster(directory, localFile, type, WITH_FILE);
     DatabaseAdapter adapter = Adapters.find(type);
     List<String> overrides =
-        adapter
+        LossCauseSupport.of(adapter)
             .listPossibleCauses(
                 cluster.getContext().plan().settings(),
                 cluster.getObserver().describeServer(ServerCluster.NODE_1))
