@@ -27,3 +27,5 @@ only the faults for which the team wrote hooks. The main job ran only under loss
   `shutdown_script` does.
 - Identifying the node behind a router only by its start time, as behind an endpoint, would leave the oracle's tap without the server's address. A connection now asks for
   the address first, and then follows a pooler's moves by identity.
+- The checker took every termless manager but `external` for one that reports its elections. Under `command`, silence would then have excluded a second election, and
+  lowered the upper bound from 23 to 3 in `TermlessReelectionTest`.

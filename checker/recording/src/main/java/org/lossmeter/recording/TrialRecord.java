@@ -79,6 +79,11 @@ public record TrialRecord(
     return logReadable && !Objects.equals(logPurged, true);
   }
 
+  /** Returns false if the failover tool cannot be asked, so that an election may go unobserved. */
+  public boolean reportsElections() {
+    return !hasExternalManager() && !settings.at("/failover/manager").asText().equals("command");
+  }
+
   public boolean hasExternalManager() {
     return settings.at("/failover/manager").asText().equals("external");
   }

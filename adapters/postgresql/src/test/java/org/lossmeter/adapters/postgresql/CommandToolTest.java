@@ -110,6 +110,7 @@ class CommandToolTest {
           {start: ./daemon} | failover.tool=theirs     | the failover_tools in --local-config are [ours]
           {start: ./daemon} | failover.manager=builtin | needs failover.manager: command
           {start: ./daemon} | conditions.network=proxy | needs conditions.network: namespace
+          {start: ./daemon} | fault.steps={action: signal, signal: kill, target: primary, trigger: election} | reports no elections
           {start: ./daemon} | fault.type=switchover    | switchover
           {start: ./daemon} | fault.steps={action: link-stall, target: primary, peers: failover-manager} | selector "failover-manager"
           """)

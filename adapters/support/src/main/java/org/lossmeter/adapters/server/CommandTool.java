@@ -13,6 +13,7 @@ import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.ToolDefinition;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.Trigger;
 import org.lossmeter.settings.topology.ManagerType;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
@@ -44,6 +45,11 @@ public record CommandTool(ToolAccess access) implements FailoverTool, LocalTool 
     TargetBinding binding = new TargetBinding(settings, Role.DATABASE.formatName(1));
     for (FaultStep step : ServerFaults.listSteps(settings)) {
       binding.resolvePeers(step);
+      if (step.trigger() == Trigger.ELECTION) {
+        throw new UsageException(
+            "step %s: trigger: election is not supported, because a failover.tool reports no elections"
+                .formatted(step.name()));
+      }
     }
   }
 

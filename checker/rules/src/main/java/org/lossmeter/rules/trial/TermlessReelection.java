@@ -75,12 +75,12 @@ record TermlessReelection(RoundRules round, PrimaryAcks acks) {
 
   /**
    * Returns when an election can first have replaced {@code successor}. The tool may still report
-   * the successor's own election when that node fails, and an external tool reports none.
+   * the successor's own election when that node fails, and the user's own tool reports none.
    */
   private Optional<Long> findEarliestElection(RoleObservation successor) {
     long untilMillis = acks.timeline.getEndMillis();
     boolean electionsObserved =
-        successor.term() == 0 && !round.rounds().recording.trial().hasExternalManager();
+        successor.term() == 0 && round.rounds().recording.trial().reportsElections();
     Optional<Long> afterFailure =
         findFailureMillis(successor)
             .flatMap(

@@ -68,7 +68,7 @@ class TermlessReelectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"sentinel, 3", "external, 23"})
+  @CsvSource({"sentinel, 3", "external, 23", "command, 23"})
   void onlyAToolThatIsQueriedRulesOutAnElection(String managerName, long expectedUpper) {
     manager = managerName;
     killSuccessor();
