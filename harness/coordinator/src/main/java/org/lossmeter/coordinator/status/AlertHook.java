@@ -32,7 +32,8 @@ public record AlertHook(String option, List<String> command, Duration timeout) {
   private static final int MAX_OUTPUT_BYTES = 1000;
 
   /**
-   * @param name of a hook in {@code configuration}, or else the path of a program
+   * Returns the hook {@code name} of {@code configuration}, or else the program at that path.
+   *
    * @throws UsageException if it is neither
    */
   public static AlertHook resolve(String option, String name, LocalConfiguration configuration) {

@@ -46,6 +46,8 @@ public final class StatusSource {
   }
 
   /**
+   * Returns a recent status.
+   *
    * @throws UsageException if the directory holds no campaign
    */
   public synchronized CampaignStatus getStatus() throws IOException {
