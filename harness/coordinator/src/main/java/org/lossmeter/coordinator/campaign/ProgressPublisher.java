@@ -18,6 +18,7 @@ import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.report.view.Phrases;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.settings.AnswerSettings;
@@ -128,6 +129,10 @@ final class ProgressPublisher {
                       ? "by " + cancellation.getCause()
                       : "because no further trial can finish before the deadline",
                   progress.formatFinished()));
+    } else if (context.identity().goal().untilAnswer()
+        && result.profiles().stream().anyMatch(profile -> profile.answer() == Answer.NOT_YET)) {
+      context.logLine(
+          "Stopped without an answer, because further trials are unlikely to give one. The report names the obstacles.");
     }
     return result;
   }

@@ -115,7 +115,10 @@ public record ComparisonView(CampaignComparison comparison) {
             ? List.of("No time or throughput shows a clear change of 10% or more.")
             : timings);
     return new Block(
-        a.answer() == null && a.expectation() == b.expectation() ? "Both are meant to lose writes." : "A: %s. B: %s.".formatted(describeAnswer(a, comparison.a()), describeAnswer(b, comparison.b())),
+        a.answer() == null && a.expectation() == b.expectation()
+            ? "Both are meant to lose writes."
+            : "A: %s. B: %s."
+                .formatted(describeAnswer(a, comparison.a()), describeAnswer(b, comparison.b())),
         b.answer() == null ? "expected" : b.answer().getLabel(),
         lines.stream().map(line -> new Paragraph(Paragraph.Kind.TEXT, "", line)).toList(),
         Table.EMPTY,

@@ -59,7 +59,10 @@ class UntilAnswerTest extends SimulatedCampaignFixture {
         StandardOpenOption.APPEND);
     LossmeterProcess campaign = startCampaign("--until-answer", "--bound=50%", "--parallel=1");
     finishCleanTrials(1);
-    awaitNextController().finishAttempt(7);
+    SimulatedController losing = awaitNextController();
+    losing.publishRound(1, 7, losing.getPlan().getAgents());
+    campaign.awaitStderr("Profile other lost a write, so it runs no further round.");
+    losing.finishAttempt(7);
     finishCleanTrials(FEWEST_TRIAL_COUNT - 1);
     campaign.awaitExit(3);
 
@@ -125,6 +128,17 @@ class UntilAnswerTest extends SimulatedCampaignFixture {
     LossmeterProcess followUp = startCampaign("--until-answer", "--resume", "--require=yes");
     finishCleanTrials(FEWEST_TRIAL_COUNT);
     followUp.awaitExit(0);
+  }
+
+  @Test
+  void endsWithoutADeadlineIfNoFaultHasAProof() throws IOException {
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        "{faults: [kill-9], settings: {load: {%s}}}".formatted(LOAD));
+    LossmeterProcess campaign = startCampaign("--until-answer", "--bound=96%", "--require=yes");
+    finishCleanTrials(1);
+
+    assertThat(campaign.awaitExit(5).readStderr()).contains("Stopped without an answer");
   }
 
   @Test
