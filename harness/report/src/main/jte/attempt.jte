@@ -7,6 +7,7 @@
 @param LossBar bar
 @param int rank
 @param TrialDetail detail
+@param String campaignLabel = ""
 !{AttemptEntry entry = bar.entries().get(rank);}
 !{TrialView view = detail.view();}
 <details class="${entry.getStyle()}" open="${rank == 0}">
@@ -14,7 +15,7 @@
 @if(rank == 0 && bar.entries().size() > 1)
   <b>Worst:</b>
 @endif
-${entry.trial().trialId()}. ${view.describeLoss()}</summary>
+${entry.trial().trialId()}${campaignLabel}. ${view.describeLoss()}</summary>
 <article class="attempt">
 <p>${view.describeRounds()} ${view.describeTimings()}</p>
 <nav><a href="#${bar.anchor()}">Back to the chart</a> <a href="${CampaignPage.formatReportUrl(entry.attempt().directory())}">All rounds and clients: ${entry.attempt().directory()}</a></nav>

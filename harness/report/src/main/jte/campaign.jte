@@ -4,7 +4,6 @@
 @import org.lossmeter.report.html.LossBar
 @import org.lossmeter.report.view.Block
 @import org.lossmeter.report.view.CampaignView
-@import org.lossmeter.report.view.Phrases
 @import org.lossmeter.report.view.Section
 @param CampaignPage page
 !{var sections = page.view().listSections();}
@@ -14,7 +13,7 @@
   <b>lossmeter: writes lost in database failovers</b>
   <small>${page.describePeriod()}</small>
 </header>
-<h1 id="summary">${page.view().summarizeCampaign()}</h1>
+<h1 id="summary">${page.view().summarizeTestedProfiles()} <small>${page.view().summarizeControls()}</small></h1>
 @for(Section section : sections)
   !{boolean isChart = section.id().equals(CampaignView.LOSS_BY_FAULT);}
   <section id="${section.id()}">
@@ -46,7 +45,7 @@
   <h2>Trials, worst first</h2>
   @for(LossBar bar : page.listWorstBarsFirst())
     !{int omittedCount = bar.entries().size() - page.listAttemptSections(bar).size();}
-    <h3>${bar.result().profile().getName()}, ${bar.result().formatFault()} <small>${Phrases.describeLoss(bar.result().row().totals())}</small></h3>
+    <h3>${bar.result().profile().getName()}, ${bar.result().formatFault()} <small>${bar.result().describeLoss()}</small></h3>
     @for(String section : page.listAttemptSections(bar))
       <%-- Each section is the escaped output of attempt.jte. --%>
       $unsafe{section}

@@ -7,7 +7,7 @@
 <h4>Load and ledger lag</h4>
 <figure>
 <svg height="164" role="img" aria-label="Ack rate and ledger lag during the load">
-<text y="11">Acks per second, peak ${Numbers.formatCount(plot.peakRate())}</text>
+<text y="11">Acks per second, ${plot.describeRate()}</text>
 <rect class="frame" y="16" width="100%" height="${LoadPlot.HEIGHT}"/>
 @template.area("rate", plot.ratePath(), 16)
 @for(long millis : faultMillis)

@@ -37,6 +37,7 @@ summary { padding: 3px 0; cursor: pointer; font-size: 14px; break-after: avoid; 
 :target { outline: 2px solid var(--text); }
 section:target { outline: 0; }
 #summary { margin: 12px 0 0; color: var(--text); font-size: 19px; font-weight: 400; line-height: 1.4; }
+#summary small { display: block; margin-top: 4px; }
 #answers h2, #matrix h2 { margin-top: 18px; }
 #answers .block { background: var(--tint); border-color: var(--accent); }
 #answers h3 { margin: 0; color: var(--accent); font-size: 22px; line-height: 1.2; }
@@ -74,7 +75,7 @@ figure > svg { display: block; width: 100%; font-size: 12px; fill: var(--muted);
 .primary { --bar: #1f5799; }
 .replica { --bar: #c3d3e6; }
 .unreachable { --bar: #e59a2f; }
-.unobserved { --bar: #fff; }
+.unobserved { --bar: #e8e2d4; }
 .acks { --bar: var(--text); }
 .lossy { --bar: #c8303c; }
 .outage { --bar: #f6d5d5; }
@@ -84,10 +85,6 @@ figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var
   body { padding: 12px; }
   th, td { padding: 4px; }
   .attempt { padding: 10px 8px; }
-  .columns table { font-size: 10px; }
-  .columns th, .columns td { padding: 4px 2px; }
-  #windows table { font-size: 10px; }
-  #windows th, #windows td { padding: 4px 2px; }
   #causes .block { padding-right: 0; }
   #summary { font-size: 15px; }
   #answers h2, #matrix h2 { margin: 12px 0 6px; font-size: 17px; }
@@ -101,7 +98,7 @@ figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var
   .stackable td { border: 0; text-align: left; overflow-wrap: anywhere; }
   .stackable td:first-child, #unusable td:last-child { grid-column: 1 / -1; }
   .stackable td:first-child { font-weight: 700; }
-  .stackable td + td::before { content: attr(data-title); display: block; color: var(--muted); font-size: 11px; white-space: normal; }
+  .stackable td + td::before { content: attr(data-title); display: block; color: var(--muted); font-size: 12px; white-space: normal; }
 }
 @page { size: A4; margin: 14mm; }
 @media print {
@@ -112,7 +109,7 @@ figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var
   h4, .badge, table { font-size: 9px; }
   th, td { padding: 2px 4px; }
   .attempt, small, .note, footer, figcaption, pre, ol, summary, figure > svg { font-size: 9px; }
-  nav, #attempts details:not([open]) { display: none; }
+  nav { display: none; }
   details { break-inside: avoid; }
   .columns { grid-template-columns: 1fr 1fr; }
   .scroll { overflow: visible; }

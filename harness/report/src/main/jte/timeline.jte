@@ -7,7 +7,7 @@
 !{int bottom = 86 + 34 * timeline.lanes().size();}
 <figure>
 <svg height="${bottom + 18}" role="img" aria-label="Ack rate, node roles and events of the failover">
-<text y="11">Acks per second${timeline.rate() == null ? ": not sampled" : ", peak " + Numbers.formatCount(timeline.rate().peakRate())}</text>
+<text y="11">Acks per second${timeline.rate() == null ? ": not sampled" : ", " + timeline.rate().describeRate()}</text>
 <rect class="frame" y="32" width="100%" height="${LoadPlot.HEIGHT}"/>
 @for(Timeline.Span outage : timeline.outages())
   @template.span(outage, 32, LoadPlot.HEIGHT)
@@ -32,7 +32,7 @@
   <text class="tick" x="${AxisTick.formatPercent(tick.x())}" y="${bottom + 13}">${tick.label()}</text>
 @endfor
 </svg>
-<figcaption><i class="primary">writable</i> <i class="replica">read-only</i> <i class="unreachable">unreachable</i> <i class="acks">acks (thin bar)</i> <i class="outage">downtime</i></figcaption>
+<figcaption><i class="primary">writable</i> <i class="replica">read-only</i> <i class="unreachable">unreachable</i> <i class="unobserved">not observed</i> <i class="acks">acks (thin bar)</i> <i class="outage">downtime</i></figcaption>
 </figure>
 <ol>
 @for(Milestone milestone : timeline.milestones())

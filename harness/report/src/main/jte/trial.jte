@@ -61,9 +61,9 @@
 @if(!result.lossWindows().isEmpty())
   <section id="windows">
     <h2>Loss windows by client</h2>
-    <p class="note">A window of several ranges has gaps; <code>lossmeter writes</code> lists every lost write. Resolution is the number of
+    <p class="note"><code>lossmeter writes</code> lists every lost write. Resolution is the number of
       writes that the client sent while the fault was being injected.</p>
-    @template.table(view.tabulateWindows(TrialDetail.MAX_WINDOW_ROWS))
+    @template.table(table = view.tabulateWindows(TrialDetail.MAX_WINDOW_ROWS), stackable = true)
     <p class="note">${view.describeOmittedWindows(TrialDetail.MAX_WINDOW_ROWS)}</p>
   </section>
 @endif

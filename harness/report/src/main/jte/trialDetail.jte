@@ -21,7 +21,7 @@
 @template.list("Caveats", view.listCaveats())
 @if(view.result().counts() != null)
   <h4>Every issued write</h4>
-  @template.table(TrialView.tabulateCounts(view.result().counts()))
+  @template.table(table = TrialView.tabulateCounts(view.result().counts()), stackable = true)
 @endif
 @template.list("Anomalies", view.listAnomalies())
 @template.list("Evidence", view.listEvidence())

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.cause.LossCause;
 
@@ -99,12 +98,14 @@ public record Diagnosis(
     public static final Comparator<Explanation> LARGEST_FIRST =
         Comparator.comparingLong(Explanation::missingAcks).reversed();
 
-    public String formatTitle() {
+    public List<String> listTitles() {
       return causes.isEmpty()
-          ? "unknown"
-          : causes.stream()
-              .map(cause -> cause.mechanism().getTitle())
-              .collect(Collectors.joining(" + "));
+          ? List.of("unknown")
+          : causes.stream().map(cause -> cause.mechanism().getTitle()).toList();
+    }
+
+    public String formatTitle() {
+      return String.join(" + ", listTitles());
     }
   }
 }

@@ -34,10 +34,13 @@ public record WindowSummary(
         last.lastOffset());
   }
 
-  /** Returns, for example, {@code -412..+3}. */
+  /** Returns, for example, {@code -412..+3} or {@code -412..+3 with gaps}. */
   public String formatOffsets() {
     return firstOffset == null || lastOffset == null
         ? "no marker"
-        : Numbers.formatOffset(firstOffset) + ".." + Numbers.formatOffset(lastOffset);
+        : Numbers.formatOffset(firstOffset)
+            + ".."
+            + Numbers.formatOffset(lastOffset)
+            + (lost <= lastSequence - firstSequence ? " with gaps" : "");
   }
 }

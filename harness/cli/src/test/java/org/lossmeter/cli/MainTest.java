@@ -41,9 +41,22 @@ class MainTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void estimatesTrialWithoutRunningIt() {
+    assertThat(
+            executeCommand(
+                "trial --dry-run --output OUT --set load.clients=7 --set load.rate=100 --set load.duration=30s --set fault.type=pause"))
+        .isZero();
+    assertThat(output.toString())
+        .contains("1 round of pause on builtin, with 7 clients and up to 3,000 writes", "of disk");
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "trail, trial",
+    "trial --dry-run --set load.rat=1, load.rate",
+    "trial --dry-run --set load.rate=1000000 --set load.duration=168h, disk",
     "trial, --output",
     "trial --output OUT --set load.rat=1, load.rate",
     "trial missing.yaml --output OUT, missing.yaml",

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.adapter.Adapters;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.CampaignManifest;
@@ -63,20 +62,11 @@ public final class CampaignRun {
 
   /** Describes the cores, disk and time needed. Starts no server and keeps no file. */
   public List<String> estimateCampaign() throws IOException {
-    CampaignPlan expectedPlan = plan.withGoal(goal).addLackingTrials();
-    plan.listRowSettings().forEach(Adapters::validateSettings);
-    Preflight.warnOfUnreadFiles(plan.listRowSettings(), options.log());
-    if (options.fleet().isLocal()) {
-      plan.listRowSettings().forEach(Adapters::checkDiskFaults);
-      return new CampaignEstimate(
-              expectedPlan, List.of(Fleet.measureLocalMachine(directory)), limits)
-          .formatLines();
-    }
-    try (Fleet fleet = options.openFleet()) {
-      Preflight.checkDiskFaults(plan.listRowSettings(), fleet);
-      return new CampaignEstimate(expectedPlan, fleet.listAvailableMachines(), limits)
-          .formatLines();
-    }
+    return new CampaignEstimate(
+            plan.withGoal(goal).addLackingTrials(),
+            DryRun.checkSettings(plan.listRowSettings(), options),
+            limits)
+        .formatLines();
   }
 
   /**

@@ -152,7 +152,7 @@ class HtmlReportTest {
         .contains("The campaign accepts without proof that pause can lose writes");
     assertThat(page.select("#summary").text())
         .matches(
-            "Under 2 faults .kill-9, pause., safe lost 0 acknowledged writes in 4 failovers .* 96% per failover.; under the fault kill-9, fast .control. lost [0-9,]+ writes in 3 of 3 failovers.");
+            "Under 2 faults .kill-9, pause., safe lost 0 acknowledged writes in 4 failovers .* 96% per failover.\\. Under the fault kill-9, fast .control. lost [0-9,]+ acknowledged writes in 3 of 3 failovers.");
     assertThat(page.select("body > section").eachAttr("id")).startsWith("answers", "matrix");
     assertThat(page.select("#matrix rect:last-child").eachAttr("width"))
         .containsExactly("0%", "100%", "0%");

@@ -53,6 +53,9 @@ class OperatorTrialTest {
         .isNotEmptyDirectory();
     JsonNode metrics = readJson("metrics.json");
     assertThat(metrics.get("teardown_millis")).isNotNull();
+    assertThat(metrics.get("total_downtime_millis"))
+        .hasSize(1)
+        .isEqualTo(readJson("result.json").at("/diagnosis/total_downtime_millis"));
     assertThat(metrics.get("roles"))
         .hasSize(6)
         .allMatch(role -> role.get("cpu_micros_per_write").asDouble() > 0);

@@ -18,7 +18,8 @@ import org.lossmeter.result.TrialResult;
 /**
  * The content of {@code metrics.json}: what an attempt cost. No count depends on it.
  *
- * @param writeDowntimeMillis like the steady latencies, a copy from the result's {@link Diagnosis}
+ * @param writeDowntimeMillis like the total downtime and the steady latencies, a copy from the
+ *     result's {@link Diagnosis}
  * @param setupMillis from the first request to an agent until the load runs
  * @param phaseMillis the controller's own timing of its phases
  * @param roles by role; {@code agent} includes the agents' work for concurrent attempts
@@ -28,6 +29,7 @@ import org.lossmeter.result.TrialResult;
 record TrialMetrics(
     long issuedWrites,
     List<@Nullable Long> writeDowntimeMillis,
+    List<@Nullable Long> totalDowntimeMillis,
     List<@Nullable Long> steadyLatencyP50Micros,
     List<@Nullable Long> steadyLatencyP99Micros,
     @Nullable Long setupMillis,
@@ -81,6 +83,7 @@ record TrialMetrics(
     return new TrialMetrics(
         issuedWrites,
         result.diagnosis().writeDowntimeMillis(),
+        result.diagnosis().totalDowntimeMillis(),
         result.diagnosis().steadyLatencyP50Micros(),
         result.diagnosis().steadyLatencyP99Micros(),
         state.getLoadStartMillis(),

@@ -132,7 +132,9 @@ public final class TrialDiagnosis {
         .sorted(Diagnosis.Explanation.LARGEST_FIRST)
         .collect(
             Collectors.groupingBy(
-                Diagnosis.Explanation::formatTitle, LinkedHashMap::new, Collectors.toList()))
+                explanation -> Set.copyOf(explanation.listTitles()),
+                LinkedHashMap::new,
+                Collectors.toList()))
         .values()
         .stream()
         .map(

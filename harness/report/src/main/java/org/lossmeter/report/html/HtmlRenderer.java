@@ -7,6 +7,9 @@ import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -14,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ParallelAnalysis;
 import org.lossmeter.report.SummaryCache;
@@ -25,6 +29,7 @@ import org.lossmeter.report.view.CampaignView;
 import org.lossmeter.report.view.FaultResult;
 import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialSummary;
 
 /**
  * Renders self-contained HTML reports, without scripts, from precompiled templates. Thread-safe.
@@ -60,7 +65,7 @@ public final class HtmlRenderer {
   public static String renderCampaign(CampaignReport report) throws IOException {
     CampaignView view = CampaignView.of(report);
     List<LossBar> bars = LossBar.listBars(FaultResult.listResults(view.profiles()));
-    Map<String, String> sections = renderSections(report.baseDirectory(), listCandidates(bars));
+    Map<String, String> sections = renderSections(report, listCandidates(bars));
     return renderTemplate("campaign.jte", Map.of("page", new CampaignPage(view, bars, sections)));
   }
 
@@ -83,8 +88,8 @@ public final class HtmlRenderer {
         .toList();
   }
 
-  private static Map<String, String> renderSections(Path baseDirectory, List<Candidate> candidates)
-      throws IOException {
+  private static Map<String, String> renderSections(
+      CampaignReport report, List<Candidate> candidates) throws IOException {
     Map<String, String> sections = new HashMap<>();
     Deque<String> rendered = new ArrayDeque<>();
     long byteCount = 0;
@@ -98,7 +103,7 @@ public final class HtmlRenderer {
             candidates.stream().skip(index).limit(ParallelAnalysis.countThreads()).toList();
         rendered.addAll(
             ParallelAnalysis.mapInputs(
-                batch, next -> renderAttempt(baseDirectory, next.bar(), next.rank())));
+                batch, next -> renderAttempt(report, next.bar(), next.rank())));
       }
       String section = rendered.remove();
       // The launcher must not decide which attempts get a section.
@@ -108,10 +113,11 @@ public final class HtmlRenderer {
     return sections;
   }
 
-  private static String renderAttempt(Path baseDirectory, LossBar bar, int rank)
+  private static String renderAttempt(CampaignReport report, LossBar bar, int rank)
       throws IOException {
     Path directory =
-        baseDirectory
+        report
+            .baseDirectory()
             .toAbsolutePath()
             .resolve(bar.entries().get(rank).attempt().directory())
             .normalize();
@@ -123,8 +129,25 @@ public final class HtmlRenderer {
             bar,
             "rank",
             rank,
+            "campaignLabel",
+            formatCampaignLabel(report.result().campaigns(), bar.entries().get(rank).trial()),
             "detail",
             TrialDetail.read(directory, result, MAX_CAMPAIGN_PLOT_SEGMENTS)));
+  }
+
+  /** Distinguishes the trials of a pool, whose campaigns use the same names. Empty for one. */
+  private static String formatCampaignLabel(List<CampaignInfo> campaigns, TrialSummary trial) {
+    return campaigns.stream()
+        .filter(
+            campaign -> campaigns.size() > 1 && campaign.campaignId().equals(trial.campaignId()))
+        .map(
+            campaign ->
+                " of campaign %s (%s)"
+                    .formatted(
+                        campaign.campaignId(),
+                        LocalDate.ofInstant(Instant.parse(campaign.startedAt()), ZoneOffset.UTC)))
+        .findFirst()
+        .orElse("");
   }
 
   private static String renderTemplate(String name, Map<String, Object> parameters) {

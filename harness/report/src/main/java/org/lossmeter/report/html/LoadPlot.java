@@ -15,16 +15,23 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.Numbers;
 
 /**
  * The geometry of the plots of ack rate and ledger lag, from the samples in {@code metrics.json}.
  * They illustrate a trial and are no input to any count.
  *
  * @param ratePath SVG path data of acks per second
+ * @param rateLimit the rate at the plot's full height; higher rates are clipped
  * @param backlogPath SVG path data of the bytes appended to the ledger but not yet committed
  */
 public record LoadPlot(
-    String ratePath, long peakRate, String backlogPath, long peakBacklogBytes, TimeAxis axis) {
+    String ratePath,
+    long peakRate,
+    long rateLimit,
+    String backlogPath,
+    long peakBacklogBytes,
+    TimeAxis axis) {
   public static final int HEIGHT = 50;
 
   private static final int MAX_INTERVALS = 250;
@@ -59,12 +66,30 @@ public record LoadPlot(
       return null;
     }
     String start = "M" + axis.toX(getMillis(visible.get(0))) + " " + HEIGHT;
+    long peakRate = findPeak(intervals, Interval::rate);
+    long rateLimit = Math.min(peakRate, 2 * findMedianRate(intervals));
+    long peakBacklogBytes = findPeak(intervals, Interval::backlogBytes);
     return new LoadPlot(
-        start + traceSteps(intervals, Interval::rate, axis),
-        findPeak(intervals, Interval::rate),
-        start + traceSteps(intervals, Interval::backlogBytes, axis),
-        findPeak(intervals, Interval::backlogBytes),
+        start + traceSteps(intervals, Interval::rate, rateLimit, axis),
+        peakRate,
+        rateLimit,
+        start + traceSteps(intervals, Interval::backlogBytes, peakBacklogBytes, axis),
+        peakBacklogBytes,
         axis);
+  }
+
+  /** Returns the end of the rate plot's title, which says whether a burst is clipped. */
+  public String describeRate() {
+    return "peak "
+        + Numbers.formatCount(peakRate)
+        + (rateLimit < peakRate ? ", clipped at " + Numbers.formatCount(rateLimit) : "");
+  }
+
+  /** Ignores the intervals without acks, which can be the majority. */
+  private static long findMedianRate(List<Interval> intervals) {
+    long[] rates =
+        intervals.stream().mapToLong(Interval::rate).filter(rate -> rate > 0).sorted().toArray();
+    return rates.length == 0 ? 0 : rates[rates.length / 2];
   }
 
   /** Merges cumulative samples into intervals, each with its mean rate and its highest backlog. */
@@ -90,11 +115,13 @@ public record LoadPlot(
   }
 
   private static String traceSteps(
-      List<Interval> intervals, ToLongFunction<Interval> metric, TimeAxis axis) {
-    long peak = Math.max(1, findPeak(intervals, metric));
+      List<Interval> intervals, ToLongFunction<Interval> metric, long limit, TimeAxis axis) {
     long[] y =
         intervals.stream()
-            .mapToLong(interval -> HEIGHT - HEIGHT * metric.applyAsLong(interval) / peak)
+            .mapToLong(
+                interval ->
+                    Math.max(
+                        0, HEIGHT - HEIGHT * metric.applyAsLong(interval) / Math.max(1, limit)))
             .toArray();
     return IntStream.range(0, y.length)
         .filter(index -> index + 1 == y.length || y[index] != y[index + 1])

@@ -3,20 +3,22 @@ package org.lossmeter.report.html;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Durations;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.common.fact.ActionProperties.Evidence;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.report.diagnosis.RoundFacts;
 
 /** One entry of a round's timeline. */
 public record Milestone(long millis, String text) {
-  /** A step whose effect is shorter gets no entry for its end. */
-  private static final long MIN_EFFECT_MILLIS = 500;
-
   /** A node may acknowledge before the controller's next poll sees its promotion. */
   private static final long ROLE_POLL_MILLIS = 300;
 
@@ -26,7 +28,8 @@ public record Milestone(long millis, String text) {
     round
         .streamSteps()
         .filter(StepObservation::injectsFault)
-        .forEach(step -> addStep(round, step, milestones));
+        .forEach(step -> addFaultStep(round, step, milestones));
+    addOtherFaults(round, milestones);
     for (Event event : round.events()) {
       long millis = RoundFacts.getMillis(event);
       String text = describeEvent(event);
@@ -65,32 +68,70 @@ public record Milestone(long millis, String text) {
     return milestones;
   }
 
-  private static void addStep(RoundFacts round, StepObservation step, List<Milestone> milestones) {
+  /** Adds the harness faults and the unplanned failures that overlap the round's fault. */
+  private static void addOtherFaults(RoundFacts round, List<Milestone> milestones) {
+    for (StepObservation step : round.getObservations().harnessSteps()) {
+      boolean overlaps =
+          step.startMillis() <= round.endMillis()
+              && (step.startMillis() >= round.faultMillis() - Timeline.MARGIN_MILLIS
+                  || (hasLastingEffect(step) && step.lastsBeyond(round.faultMillis())));
+      if (step.injectsFault() && overlaps) {
+        addStep("Harness fault", step, describeHarnessAction(step), "", milestones);
+      }
+    }
+    for (UnplannedFault fault : round.getObservations().unplannedFaults()) {
+      if (fault.startMillis() != null && fault.overlaps(round.faultMillis(), round.endMillis())) {
+        milestones.add(new Milestone(fault.startMillis(), "Unplanned: " + fault.describeFault()));
+      }
+    }
+  }
+
+  private static String describeHarnessAction(StepObservation step) {
+    return step.action().equals("signal")
+        ? "signal (" + step.properties().impact().getLabel() + ")"
+        : step.action();
+  }
+
+  private static void addFaultStep(
+      RoundFacts round, StepObservation step, List<Milestone> milestones) {
+    String delay = round.readStepField(step, "delay");
     String action =
-        (step.action()
-                + " "
-                + round.readStepField(step, "signal")
-                + round.readStepField(step, "delay"))
-            .strip();
-    boolean link = step.action().startsWith("link-");
+        step.action()
+            + " "
+            + round.readStepField(step, "signal")
+            + (delay.isEmpty()
+                ? ""
+                : Numbers.formatMicros(Durations.parse(delay).toNanos() / 1000));
+    String links =
+        step.properties().affectsLinks()
+            ? " (%s) with %s"
+                .formatted(round.readStepField(step, "direction"), String.join(", ", step.peers()))
+            : "";
+    addStep("Fault step", step, action.strip(), links, milestones);
+  }
+
+  private static void addStep(
+      String kind, StepObservation step, String action, String links, List<Milestone> milestones) {
+    String subject =
+        action + (step.targets().isEmpty() ? "" : " on " + String.join(", ", step.targets()));
+    boolean lasting = hasLastingEffect(step);
     milestones.add(
         new Milestone(
             step.startMillis(),
-            "Fault step: "
-                + action
-                + (step.targets().isEmpty() ? "" : " on " + String.join(", ", step.targets()))
-                + (link
-                    ? " ("
-                        + round.readStepField(step, "direction")
-                        + ") with "
-                        + String.join(", ", step.peers())
-                    : "")));
-    boolean lasting = action.matches("(link|disk|apply|load)-.*|signal stop");
-    if (lasting
-        && step.endMillis() != null
-        && step.endMillis() - step.startMillis() >= MIN_EFFECT_MILLIS) {
-      milestones.add(new Milestone(step.endMillis(), "End of " + action));
+            kind
+                + ": "
+                + subject
+                + links
+                + (lasting && step.endMillis() == null ? "; its end was not observed" : "")));
+    if (lasting && step.endMillis() != null) {
+      milestones.add(new Milestone(step.endMillis(), "End of " + subject));
     }
+  }
+
+  /** Returns false for a step that changes a state once, such as a kill or a promotion. */
+  private static boolean hasLastingEffect(StepObservation step) {
+    return step.hasImpact(Impact.SLOWDOWN, Impact.LINK_OUTAGE, Impact.PAUSE)
+        || Set.of(Evidence.DISK_OPERATIONS, Evidence.LAG).contains(step.properties().evidence());
   }
 
   private static void addRejoins(List<RoleObservation> roles, List<Milestone> milestones) {

@@ -28,7 +28,7 @@ public record Timeline(
     List<Milestone> milestones,
     List<AxisTick> markers,
     List<AxisTick> ticks) {
-  private static final long MARGIN_MILLIS = 1_500;
+  static final long MARGIN_MILLIS = 1_500;
   private static final int MIN_MARKER_DISTANCE = 36;
   private static final int MAX_ACK_SPANS = 60;
 
@@ -51,7 +51,7 @@ public record Timeline(
         outages.stream()
             .mapToLong(
                 gap -> Math.min(gap.endMillis(), round.getObservations().totalLoad().millis()))
-            .reduce(milestones.get(milestones.size() - 1).millis(), Math::max);
+            .reduce(findLastMillis(round, milestones), Math::max);
     TimeAxis axis = new TimeAxis(round.faultMillis() - MARGIN_MILLIS, lastMillis + MARGIN_MILLIS);
     return new Timeline(
         round.faultMillis(),
@@ -64,6 +64,11 @@ public record Timeline(
         milestones,
         listMarkers(milestones, axis),
         axis.listTicks(round.faultMillis()));
+  }
+
+  /** A harness fault can last for many rounds, which the axis does not cover. */
+  private static long findLastMillis(RoundFacts round, List<Milestone> milestones) {
+    return Math.min(round.nextMillis(), milestones.get(milestones.size() - 1).millis());
   }
 
   /** Returns the seconds from the fault's first step to {@code milestone}. */
@@ -93,7 +98,7 @@ public record Timeline(
         createSpans(
             round.acks().listIntervals(node::equals, axis.startMillis(), axis.endMillis()),
             axis,
-            lostCount > 0 ? "lossy" : "acks"));
+            "acks"));
   }
 
   private static List<Span> createSpans(

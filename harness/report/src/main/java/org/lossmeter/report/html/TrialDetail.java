@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.recording.file.RecordingTables;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.report.diagnosis.RoundFacts;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.LossWindow;
@@ -83,7 +85,10 @@ public record TrialDetail(
   /** Answers the question "Did the failover lose acknowledged writes?". */
   public String formatAnswer() {
     return switch (view.result().verdict()) {
-      case LOSS -> "Yes, writes were lost.";
+      case LOSS ->
+          RecordedSettings.isCalibration(Objects.requireNonNull(view.result().trial()).settings())
+              ? "Yes. This calibration plants losses."
+              : "Yes, writes were lost.";
       case ZERO_LOSS ->
           view.result().legacy() == null
               ? "No, every one survived."

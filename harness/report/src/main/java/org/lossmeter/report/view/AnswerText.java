@@ -58,7 +58,11 @@ record AnswerText(ProfileView view) {
     return "%s lost %s%s%s"
         .formatted(
             view.formatLabel(),
-            Phrases.formatLoss(totals, unit),
+            Phrases.formatLoss(
+                totals,
+                FaultResult.hasOnlyPlantedLosses(view.getProfile().trials())
+                    ? "planted write"
+                    : unit),
             totals.countConclusive() == 0 ? "" : " in " + Phrases.describeRounds(totals),
             remarks);
   }

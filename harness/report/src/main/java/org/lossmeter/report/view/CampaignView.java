@@ -40,17 +40,39 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
             .toList());
   }
 
+  /** Returns a sentence on the profiles under test, and one on the others. */
+  public String summarizeCampaign() {
+    return Phrases.joinSentences(summarizeTestedProfiles(), summarizeControls());
+  }
+
+  /** Returns the report's first sentence; empty if no profile is under test. */
+  public String summarizeTestedProfiles() {
+    return summarizeProfiles(/* underTest= */ true);
+  }
+
+  /** Returns a sentence on the controls and calibrations; empty if there are none. */
+  public String summarizeControls() {
+    return summarizeProfiles(/* underTest= */ false);
+  }
+
   /**
    * Returns one sentence with each profile's faults, loss and current bound. It does not repeat the
    * faults of the preceding profile.
    */
-  public String summarizeCampaign() {
-    StringJoiner sentence = new StringJoiner("; ", "", ".");
+  private String summarizeProfiles(boolean underTest) {
+    StringJoiner sentence = new StringJoiner("; ", "", ".").setEmptyValue("");
     Set<String> previousFaults = null;
     for (ProfileView view : profiles) {
+      if (view.getProfile().isUnderTest() != underTest) {
+        continue;
+      }
       List<String> faults = listMeasuredFaults(view);
       String scope =
-          faults.isEmpty() ? "so far, " : "under " + Phrases.describeFaults(faults) + ", ";
+          switch (faults.size()) {
+            case 0 -> "so far, ";
+            case 1, 2 -> "under " + Phrases.describeFaults(faults) + ", ";
+            default -> "under " + faults.size() + " faults, ";
+          };
       String result =
           new AnswerText(view)
               .summarizeResult(previousFaults == null ? "acknowledged write" : "write");

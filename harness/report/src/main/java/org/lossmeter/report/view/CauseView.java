@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
@@ -19,6 +20,8 @@ public record CauseView(Diagnosis.Explanation explanation) {
 
   private static final String CANCEL_DEPENDENCY =
       "The loss of %s depends on lossmeter's default load.on_timeout=both, under which half of the clients cancel a commit that times out. If your applications never cancel, test with load.on_timeout=close.";
+
+  private static final Pattern SENTENCE_BOUNDARY = Pattern.compile("(?<=\\.) ");
 
   /** Returns the element of {@code causes} in {@code result.json}. */
   public static String summarizeExplanation(Diagnosis.Explanation explanation) {
@@ -75,6 +78,11 @@ public record CauseView(Diagnosis.Explanation explanation) {
 
   private Paragraph joinCauses(String label, Function<LossCause, String> accessor) {
     return Paragraph.of(
-        label, explanation.causes().stream().map(accessor).collect(Collectors.joining(" ")));
+        label,
+        explanation.causes().stream()
+            .map(accessor)
+            .flatMap(SENTENCE_BOUNDARY::splitAsStream)
+            .distinct()
+            .collect(Collectors.joining(" ")));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.result.Answer;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
@@ -36,7 +37,7 @@ public record FaultResult(ProfileView profile, CampaignRow row) {
     return new Table.Builder<>(results)
         .addText("Fault", FaultResult::formatFault)
         .addText("Profile", result -> result.profile.formatLabel())
-        .addText("Writes", result -> Phrases.describeLoss(result.row.totals()))
+        .addText("Writes", FaultResult::describeLoss)
         .addNumbers("Risk", result -> result.formatRisk().orElse(Table.NO_VALUE))
         .addNumbers(
             "Median downtime",
@@ -46,6 +47,21 @@ public record FaultResult(ProfileView profile, CampaignRow row) {
 
   public String formatFault() {
     return Phrases.describeFault(row);
+  }
+
+  public String describeLoss() {
+    return Phrases.describeLoss(row.totals())
+        + (hasOnlyPlantedLosses(profile.listTrials(row)) ? ", as planted" : "");
+  }
+
+  /** Returns whether {@code trials} lost writes, and a calibration had planted each of them. */
+  static boolean hasOnlyPlantedLosses(List<TrialSummary> trials) {
+    List<AttemptSummary> losses =
+        TrialSummary.listAttempts(trials).stream().filter(AttemptRules::hasMissingAck).toList();
+    return !losses.isEmpty()
+        && losses.stream()
+            .map(AttemptSummary::calibration)
+            .allMatch(outcome -> outcome != null && outcome.unplantedLost() == 0);
   }
 
   /** Returns empty after a loss, or without a conclusive round. */

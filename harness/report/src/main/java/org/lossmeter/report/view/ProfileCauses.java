@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Diagnosis;
@@ -29,7 +30,8 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
             Paragraph.of(
                 "Cause",
                 groups.stream()
-                    .map(losses -> losses.get(0).explanation().formatTitle())
+                    .flatMap(losses -> losses.get(0).explanation().listTitles().stream())
+                    .distinct()
                     .collect(Collectors.joining("; ", "", "."))),
             Paragraph.of("Fix", createFix().describeSettings()));
   }
@@ -53,7 +55,9 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
         .sorted(Comparator.comparing(Loss::explanation, Diagnosis.Explanation.LARGEST_FIRST))
         .collect(
             Collectors.groupingBy(
-                loss -> loss.explanation().formatTitle(), TreeMap::new, Collectors.toList()))
+                loss -> new TreeSet<>(loss.explanation().listTitles()).toString(),
+                TreeMap::new,
+                Collectors.toList()))
         .values()
         .stream()
         .sorted(Comparator.comparingLong(losses -> -countMissingAcks(losses)))

@@ -29,6 +29,7 @@ import org.lossmeter.result.WindowSummary;
 public record TrialView(TrialResult result) {
   private static final int MAX_ANOMALY_EXAMPLES = 3;
   private static final int MAX_LISTED_ROUNDS = 8;
+  private static final int MAX_LISTED_RANGES = 3;
 
   /** States the loss and its bounds, or that an invalid trial has none. */
   public String describeLoss() {
@@ -299,12 +300,7 @@ public record TrialView(TrialResult result) {
     return table
         .addNumbers("Client", window -> Integer.toString(window.clientId()))
         .addNumbers("Lost", window -> formatCount(window.lost()))
-        .addNumbers(
-            "Sequences",
-            window ->
-                formatRange(
-                    WindowSummary.of(window).firstSequence(),
-                    WindowSummary.of(window).lastSequence()))
+        .addNumbers("Sequences", TrialView::formatSequences)
         .addNumbers("Offsets", window -> WindowSummary.of(window).formatOffsets())
         .addNumbers("Ranges", window -> formatCount(window.countRanges()))
         .addNumbers(
@@ -355,6 +351,21 @@ public record TrialView(TrialResult result) {
         .addNumbers("Lost", row -> row.lost() == null ? Table.NO_VALUE : formatCount(row.lost()))
         .addNumbers("Indeterminate", row -> formatCount(row.indeterminate()))
         .build();
+  }
+
+  /** Returns, for example, {@code 3..5, 8, 10..11 and 2 more to 40}. */
+  private static String formatSequences(LossWindow window) {
+    List<String> listed =
+        window.ranges().stream()
+            .limit(MAX_LISTED_RANGES)
+            .map(range -> formatRange(range.firstSequence(), range.lastSequence()))
+            .toList();
+    long omittedCount = window.countRanges() - listed.size();
+    return String.join(", ", listed)
+        + (omittedCount == 0
+            ? ""
+            : " and %s more to %s"
+                .formatted(formatCount(omittedCount), WindowSummary.of(window).lastSequence()));
   }
 
   private static String formatRange(long first, long last) {
