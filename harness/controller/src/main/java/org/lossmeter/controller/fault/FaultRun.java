@@ -183,9 +183,18 @@ public final class FaultRun {
             .reduce(harnessEndMillis, Math::max));
   }
 
-  /** Ends the effects that still last, and fails unless that is confirmed. */
+  /**
+   * Ends the effects that still last, and fails unless that is confirmed. A power cut that failed
+   * between its parts has left its targets frozen, and no restart ends that.
+   */
   public CompletableFuture<Void> liftEffects() {
-    return liftEffects(StepRun::isEffectActive);
+    List<String> frozen =
+        listTargets(
+            step -> step.getStep().action() == Action.POWER_CUT && step.wasInjected() && step.isPending());
+    CompletableFuture<Void> lifted = liftEffects(StepRun::isEffectActive);
+    return frozen.isEmpty()
+        ? lifted
+        : CompletableFuture.allOf(lifted, new StepInjector(context).cancelPowerCuts(idPrefix, frozen));
   }
 
   /**

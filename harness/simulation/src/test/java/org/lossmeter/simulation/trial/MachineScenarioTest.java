@@ -1,5 +1,6 @@
 package org.lossmeter.simulation.trial;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.DISK_FULL;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
@@ -153,6 +154,20 @@ class MachineScenarioTest {
         .runUntilReached(
             "the second fault followed the pause",
             run -> run.streamSteps("fault").anyMatch(step -> step.startMillis() > 15_000));
+  }
+
+  /** The cut needs the agents of the nodes and their peers, and one of them replies too late. */
+  @Test
+  void powerCutThatAStalledAgentInterruptsLeavesNoFrozenCluster() {
+    List.of("worker-2", "database-1", "database-2").forEach(this::stallAgentAtAPowerCut);
+  }
+
+  private void stallAgentAtAPowerCut(String process) {
+    NamedScenario.createSafePreset("cluster-power-cut", 2)
+        .addMachineFailure(SLOW_AGENT, process, 1, Stage.LOAD_START, 2_000, 9_300)
+        .runUntilReached(
+            "the power cut timed out",
+            run -> run.streamSteps("fault").anyMatch(step -> step.failure() != null));
   }
 
   /** The stopped workers cannot tell the successor how long no controller ran. */
