@@ -24,7 +24,12 @@ final class UnverifiedAcks {
           ReasonDetail.POSSIBLE_REELECTION,
           ReasonDetail.POSSIBLE_RESTART);
 
-  private record Entry(int round, PrimaryRules.Unverified primary, IdentitySet writes) {}
+  /**
+   * {@code complete} is true if a read listed the {@code writes}, so that no older ones belong to
+   * them.
+   */
+  private record Entry(
+      int round, PrimaryRules.Unverified primary, IdentitySet writes, boolean complete) {}
 
   private final List<Entry> entries = new ArrayList<>();
   private final IdentitySet present;
@@ -75,7 +80,7 @@ final class UnverifiedAcks {
           sentByRound = rounds.splitBySendingRound(possibleAcks);
         }
         IdentitySet writes = IdentitySet.unionAll(sentByRound.subList(0, number)).subtract(counted);
-        entries.add(new Entry(number, primary, writes.subtract(primary.laterAcks())));
+        entries.add(new Entry(number, primary, writes.subtract(primary.laterAcks()), false));
       }
     }
   }
@@ -84,7 +89,7 @@ final class UnverifiedAcks {
     if (!acks.isEmpty()) {
       PrimaryRules.Unverified primary =
           PrimaryRules.Unverified.ofUnobserved(deficiency, read.observation().node());
-      entries.add(new Entry(read.round(), primary, acks));
+      entries.add(new Entry(read.round(), primary, acks, true));
     }
   }
 
@@ -104,7 +109,11 @@ final class UnverifiedAcks {
         entries.stream()
             .map(
                 entry ->
-                    new Entry(entry.round(), entry.primary(), entry.writes().intersect(present)))
+                    new Entry(
+                        entry.round(),
+                        entry.primary(),
+                        entry.writes().intersect(present),
+                        entry.complete()))
             .toList());
   }
 
@@ -114,17 +123,22 @@ final class UnverifiedAcks {
 
   private long countWrites(List<Entry> selected) {
     return Math.min(
-        countWithOlderAcks(IdentitySet.unionAll(selected.stream().map(Entry::writes).toList())),
+        countWithOlderAcks(selected),
         selected.stream()
             .mapToLong(
                 entry ->
-                    Math.min(countWithOlderAcks(entry.writes()), entry.primary().maxLackedCount()))
+                    Math.min(countWithOlderAcks(List.of(entry)), entry.primary().maxLackedCount()))
             .sum());
   }
 
   /** A primary that may have lacked acks of the first round may have lacked the older ones too. */
-  private long countWithOlderAcks(IdentitySet writes) {
-    return writes.getCardinality()
-        + (writes.intersect(firstRoundWrites).isEmpty() ? 0 : olderAckCount);
+  private long countWithOlderAcks(List<Entry> selected) {
+    boolean older =
+        selected.stream()
+            .anyMatch(
+                entry ->
+                    !entry.complete() && !entry.writes().intersect(firstRoundWrites).isEmpty());
+    return IdentitySet.unionAll(selected.stream().map(Entry::writes).toList()).getCardinality()
+        + (older ? olderAckCount : 0);
   }
 }

@@ -190,11 +190,15 @@ public final class FaultRun {
   public CompletableFuture<Void> liftEffects() {
     List<String> frozen =
         listTargets(
-            step -> step.getStep().action() == Action.POWER_CUT && step.wasInjected() && step.isPending());
+            step ->
+                step.getStep().action() == Action.POWER_CUT
+                    && step.wasInjected()
+                    && step.isPending());
     CompletableFuture<Void> lifted = liftEffects(StepRun::isEffectActive);
     return frozen.isEmpty()
         ? lifted
-        : CompletableFuture.allOf(lifted, new StepInjector(context).cancelPowerCuts(idPrefix, frozen));
+        : CompletableFuture.allOf(
+            lifted, new StepInjector(context).cancelPowerCuts(idPrefix, frozen));
   }
 
   /**

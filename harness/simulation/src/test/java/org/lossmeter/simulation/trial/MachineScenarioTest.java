@@ -1,6 +1,5 @@
 package org.lossmeter.simulation.trial;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.DISK_FULL;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
@@ -11,6 +10,7 @@ import static org.lossmeter.simulation.trial.MachineFailure.Kind.SILENT;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.STOPPED_PROCESS;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -244,7 +244,7 @@ class MachineScenarioTest {
             action: wait, duration: 800ms
             action: power-cut, target: primary
             action: wait, until: promotion
-            action: power-cut, target: replica-1
+            action: signal, signal: kill, target: current-primary
             action: heal
             action: restart, target: primary
             action: wait, duration: 700ms""")

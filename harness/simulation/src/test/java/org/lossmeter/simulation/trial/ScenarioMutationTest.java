@@ -146,6 +146,11 @@ class ScenarioMutationTest {
                 "REPLY_TIMEOUT")),
         describeDefect(
             MachineScenarioTest.class,
+            "powerCutThatAStalledAgentInterruptsLeavesNoFrozenCluster",
+            "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            new SourceMutant(CONTROLLER, "controller.fault.FaultRun", "frozen.isEmpty()", "true")),
+        describeDefect(
+            MachineScenarioTest.class,
             "waitingCommitOfALostWorkerIsNoAnomaly",
             "ANOMALY",
             new SourceMutant(
