@@ -1,5 +1,6 @@
 package org.lossmeter.recording;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.soabase.recordbuilder.core.RecordBuilder;
@@ -79,9 +80,18 @@ public record TrialRecord(
     return logReadable && !Objects.equals(logPurged, true);
   }
 
-  /** Returns false if the failover tool cannot be asked, so that an election may go unobserved. */
-  public boolean reportsElections() {
-    return !hasExternalManager() && !settings.at("/failover/manager").asText().equals("command");
+  /**
+   * Returns whether the recorded {@code settings} use the user's own failover tool. lossmeter
+   * neither configures that nor asks it about elections.
+   */
+  public static boolean hasUserTool(JsonNode settings) {
+    return Set.of("external", "command").contains(settings.at("/failover/manager").asText());
+  }
+
+  /** Returns whether the load's route may keep a connection open while its server changes. */
+  public boolean mayPoolConnections() {
+    return settings.at("/database/endpoint").isTextual()
+        || settings.at("/failover/definition/router").asBoolean();
   }
 
   public boolean hasExternalManager() {

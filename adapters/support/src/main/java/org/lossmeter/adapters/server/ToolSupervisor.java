@@ -269,8 +269,6 @@ final class ToolSupervisor {
         joinNodes(plan, node -> requireNumericHost(node) + ":" + node.address().port()));
     environment.put("LOSSMETER_USER", login.user());
     environment.put("LOSSMETER_PASSWORD_FILE", directory.resolveServerPath(PASSWORD_FILE));
-    long detectionMillis = plan.settings().failover().detectionTimeout().toMillis();
-    environment.put("LOSSMETER_DETECTION_SECONDS", Long.toString((detectionMillis + 999) / 1_000));
     return environment;
   }
 

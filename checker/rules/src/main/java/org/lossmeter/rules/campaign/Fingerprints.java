@@ -1,5 +1,6 @@
 package org.lossmeter.rules.campaign;
 
+import org.lossmeter.recording.TrialRecord;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -137,7 +138,7 @@ public final class Fingerprints {
           "/failover/toggle_semi_sync", settings.at("/failover/toggle_semi_sync").asText("false"));
     }
     // Otherwise the timeout only describes the user's tool, or repeats its file.
-    if (manager.equals("builtin") || !(userServers || manager.equals("external"))) {
+    if (manager.equals("builtin") || !(userServers || TrialRecord.hasUserTool(settings))) {
       system.putAll(selectValues(settings, List.of("/failover/detection_timeout")));
     }
     Map<String, String> clients = selectValues(settings, List.of("/load/on_timeout"));

@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import org.lossmeter.recording.TrialRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,7 +81,7 @@ record TermlessReelection(RoundRules round, PrimaryAcks acks) {
   private Optional<Long> findEarliestElection(RoleObservation successor) {
     long untilMillis = acks.timeline.getEndMillis();
     boolean electionsObserved =
-        successor.term() == 0 && round.rounds().recording.trial().reportsElections();
+        successor.term() == 0 && !TrialRecord.hasUserTool(round.rounds().recording.trial().settings());
     Optional<Long> afterFailure =
         findFailureMillis(successor)
             .flatMap(

@@ -148,7 +148,7 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
     }
     boolean mayMixConnections =
         origin.term().isEmpty()
-            || round.rounds().recording.trial().settings().at("/database/endpoint").isTextual();
+            || round.rounds().recording.trial().mayPoolConnections();
     return mayRestart(step, origin.node())
         && (acks.order.hasRetries()
             || (mayMixConnections && !acks.order.selectWritesAfter(writes, step).isEmpty()));

@@ -51,6 +51,7 @@ class FingerprintTest {
       'failover': {'manager': 'builtin', 'detection_timeout': '%s'} | 3s     | 4s     | YES
       'failover': {'manager': 'tool', 'detection_timeout': '%s'}    | 3s     | 4s     | YES
       'failover': {'manager': 'external', 'detection_timeout': '%s'} | 3s    | 4s     | NOT_YET
+      'failover': {'manager': 'command', 'detection_timeout': '%s'} | 3s     | 4s     | NOT_YET
       'database': {'configuration': 'a'}, 'failover': {'manager': 'tool', 'detection_timeout': '%s'} | 3s | 4s | NOT_YET
       'load': {'retries': %s}                                       | 0      | 3      | YES
       """)

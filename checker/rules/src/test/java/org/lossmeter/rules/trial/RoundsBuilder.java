@@ -67,6 +67,7 @@ public final class RoundsBuilder {
   String manager = "builtin";
 
   String endpoint;
+  boolean toolRouter;
   public long effectCount = 1;
 
   /** How many of the last clients are those of an application. */
@@ -240,7 +241,7 @@ public final class RoundsBuilder {
                         "manager",
                         manager,
                         "require_quorum",
-                        requireQuorum),
+                        requireQuorum, "definition", Map.of("router", toolRouter)),
                     "fault",
                     Map.of("count", plannedCount),
                     "load",

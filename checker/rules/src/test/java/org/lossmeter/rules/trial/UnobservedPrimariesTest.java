@@ -147,9 +147,10 @@ class UnobservedPrimariesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({", 0", "proxy, 21"})
+  @CsvSource({", false, 0", "proxy, false, 21", ", true, 21"})
   void oldConnectionWithoutAProcessReachesARestartOnlyBehindAnEndpoint(
-      String endpoint, long upper) {
+      String endpoint, boolean toolRouter, long upper) {
+    builder.toolRouter = toolRouter;
     builder.endpoint = endpoint;
     builder.origin = new AckOrigin(FIRST, "", "after-marker-0");
     silenceFirstNode(builder);
