@@ -28,6 +28,10 @@ public record AdapterContext(
     Dialer dialer,
     LocalConfiguration localConfiguration,
     @Nullable EventLog eventLog) {
+  public AdapterContext {
+    localConfiguration = localConfiguration.selectBinaries(plan.settings());
+  }
+
   public AdapterContext(AttemptPlan plan, Dialer dialer, LocalConfiguration localConfiguration) {
     this(plan, dialer, localConfiguration, null);
   }

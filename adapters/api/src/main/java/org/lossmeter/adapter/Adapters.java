@@ -13,6 +13,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Application;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.ClusterCapture;
+import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -46,6 +47,10 @@ public final class Adapters {
     if (settings.database().cluster() != null) {
       requireCapability(adapter, Capability.ATTACHED_CLUSTER, "database.cluster");
     }
+    if (settings.database().binaries() != null
+        && settings.database().type().equals(DatabaseSettings.DEFAULT_TYPE)) {
+      throw new UsageException("database.binaries needs a real database.type");
+    }
     if (settings.database().calibrationLoss() > 0) {
       requireCapability(adapter, Capability.CALIBRATION, "database.calibration_loss");
     }
@@ -72,7 +77,8 @@ public final class Adapters {
   /**
    * Throws a {@link UsageException} if this machine lacks a program, privilege or password file.
    */
-  public static void checkMachine(TrialSettings settings, LocalConfiguration configuration) {
+  public static void checkMachine(TrialSettings settings, LocalConfiguration machine) {
+    LocalConfiguration configuration = machine.selectBinaries(settings);
     configuration.resolveSql(settings);
     configuration.findApplication(settings).ifPresent(Application::checkProgram);
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
@@ -100,7 +106,8 @@ public final class Adapters {
 
   /** Checks this machine, and calls {@link DatabaseAdapter#inspectConfiguration}. */
   public static ConfigurationInspection inspectConfiguration(
-      TrialSettings settings, LocalConfiguration configuration) throws IOException {
+      TrialSettings settings, LocalConfiguration machine) throws IOException {
+    LocalConfiguration configuration = machine.selectBinaries(settings);
     checkMachine(settings, configuration);
     DatabaseAdapter adapter = find(settings.database().type());
     ConfigurationInspection inspection = inspectServers(adapter, settings, configuration);

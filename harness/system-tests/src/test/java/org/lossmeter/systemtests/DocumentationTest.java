@@ -147,7 +147,13 @@ class DocumentationTest {
     if (names.contains("hosts")) {
       return InventoryLoader.load(file);
     }
-    if (Stream.of("configurations", "clusters", "failover_tools", "sql", "applications")
+    if (Stream.of(
+            "configurations",
+            "clusters",
+            "binary_directories",
+            "failover_tools",
+            "sql",
+            "applications")
         .anyMatch(names::contains)) {
       return LocalConfiguration.load(file);
     }

@@ -20,6 +20,7 @@ public record DatabaseSettings(
     @Nullable String endpoint,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tls,
     @Nullable String configuration,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String binaries,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ServerSizes sizes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> unreadFiles) {
   public static final int MIN_NODES = 2;
@@ -48,6 +49,7 @@ public record DatabaseSettings(
         endpoint,
         tls,
         configuration,
+        binaries,
         resolution.sizes(),
         resolution.unreadFiles().isEmpty() ? null : resolution.unreadFiles());
   }

@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import org.lossmeter.settings.yaml.YamlFile;
 /**
  * One machine's own configuration. It is never sent over the network.
  *
- * @param binaryDirectories by {@code database.type}, where its programs are if not on PATH
+ * @param binaryDirectories by {@code database.type} or {@code database.binaries}, where the
+ *     programs are if not on PATH
  * @param hooks by name, a program and its arguments
  * @param clusters by name, the existing clusters that {@code database.cluster} can refer to
  * @param adapterJars the absolute paths of adapters' jars, or of directories of jars
@@ -29,6 +31,7 @@ import org.lossmeter.settings.yaml.YamlFile;
  * @param applications by name, the programs that {@code load.application} can refer to
  * @param failoverTools by name, the programs that {@code failover.tool} can refer to
  */
+@RecordBuilder
 public record LocalConfiguration(
     Map<String, String> binaryDirectories,
     Map<String, List<String>> hooks,
@@ -37,7 +40,8 @@ public record LocalConfiguration(
     Map<String, UserSql> sql,
     Map<String, ConfigurationFiles> configurations,
     Map<String, Application> applications,
-    Map<String, ToolPrograms> failoverTools) {
+    Map<String, ToolPrograms> failoverTools)
+    implements LocalConfigurationBuilder.With {
   private static final int MAX_LIST_SIZE = 1_000;
 
   /**
@@ -99,6 +103,26 @@ public record LocalConfiguration(
     }
     cluster.findEndpoint(settings.database());
     return Optional.of(cluster);
+  }
+
+  /**
+   * Returns this configuration with the directory that {@code database.binaries} names as that of
+   * {@code database.type}, and throws if it is not defined.
+   */
+  public LocalConfiguration selectBinaries(TrialSettings settings) {
+    String name = settings.database().binaries();
+    if (name == null) {
+      return this;
+    }
+    String directory = binaryDirectories.get(name);
+    if (directory == null) {
+      throw new UsageException(
+          "database.binaries is \"%s\", but the binary_directories in --local-config are %s"
+              .formatted(name, binaryDirectories.keySet()));
+    }
+    Map<String, String> directories = new TreeMap<>(binaryDirectories);
+    directories.put(settings.database().type(), directory);
+    return withBinaryDirectories(directories);
   }
 
   /** Returns the entry that {@code failover.tool} names, and throws if it is not defined. */

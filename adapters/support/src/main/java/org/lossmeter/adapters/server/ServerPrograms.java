@@ -47,10 +47,14 @@ public final class ServerPrograms {
     return searchDirectories("failover.manager", name, ":" + SYSTEM_PATH, configuration, name);
   }
 
-  /** Returns the local configuration of the machine that runs {@code node}. */
+  /**
+   * Returns the local configuration of the machine that runs {@code node}, with its binaries
+   * selected.
+   */
   public static LocalConfiguration loadConfiguration(ProcessConfiguration node) {
     String file = node.localConfigurationFile();
-    return LocalConfiguration.load(file == null ? null : Path.of(file));
+    return LocalConfiguration.load(file == null ? null : Path.of(file))
+        .selectBinaries(node.plan().settings());
   }
 
   private static Path searchDirectories(

@@ -1,6 +1,5 @@
 package org.lossmeter.rules.campaign;
 
-import org.lossmeter.recording.TrialRecord;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;

@@ -1,12 +1,12 @@
 package org.lossmeter.rules.trial;
 
-import org.lossmeter.recording.TrialRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -81,7 +81,8 @@ record TermlessReelection(RoundRules round, PrimaryAcks acks) {
   private Optional<Long> findEarliestElection(RoleObservation successor) {
     long untilMillis = acks.timeline.getEndMillis();
     boolean electionsObserved =
-        successor.term() == 0 && !TrialRecord.hasUserTool(round.rounds().recording.trial().settings());
+        successor.term() == 0
+            && !TrialRecord.hasUserTool(round.rounds().recording.trial().settings());
     Optional<Long> afterFailure =
         findFailureMillis(successor)
             .flatMap(

@@ -147,8 +147,7 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
       return true;
     }
     boolean mayMixConnections =
-        origin.term().isEmpty()
-            || round.rounds().recording.trial().mayPoolConnections();
+        origin.term().isEmpty() || round.rounds().recording.trial().mayPoolConnections();
     return mayRestart(step, origin.node())
         && (acks.order.hasRetries()
             || (mayMixConnections && !acks.order.selectWritesAfter(writes, step).isEmpty()));

@@ -151,6 +151,7 @@ public final class TrialReader {
         section.findValue("database.endpoint").map(Value::asText).orElse(null),
         section.getBoolean("database.tls", false),
         section.findValue("database.configuration").map(Value::asName).orElse(null),
+        section.findValue("database.binaries").map(Value::asName).orElse(null),
         /* sizes= */ null,
         /* unreadFiles= */ null);
   }
@@ -193,7 +194,8 @@ public final class TrialReader {
       throw cluster.createError(
           "needs fault.count: 1, because lossmeter does not restore an attached cluster");
     }
-    refuseValues(section, "excludes database.cluster", "database.configuration");
+    refuseValues(
+        section, "excludes database.cluster", "database.configuration", "database.binaries");
     if (!settings.database().settings().isEmpty()) {
       throw cluster.createError(
           "excludes database.settings, because lossmeter does not configure an attached cluster");
