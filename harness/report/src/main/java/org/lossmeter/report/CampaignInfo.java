@@ -1,5 +1,6 @@
 package org.lossmeter.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import org.lossmeter.settings.AnswerSettings;
  * @param planDigest identifies the trials and the build
  * @param seals those of the campaign and its follow-ups, in order
  * @param open whether the campaign, or its latest follow-up, has no seal
+ * @param untilAnswer whether the evidence decided the number of trials
  */
 @RecordBuilder
 public record CampaignInfo(
@@ -27,7 +29,8 @@ public record CampaignInfo(
     @Nullable String planDigest,
     List<CampaignSeal> seals,
     boolean open,
-    List<EarlierCampaign> earlierCampaigns)
+    List<EarlierCampaign> earlierCampaigns,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean untilAnswer)
     implements CampaignInfoBuilder.With {
 
   public CampaignInfo {
@@ -38,7 +41,15 @@ public record CampaignInfo(
 
   /** Creates a campaign that needs no seal: a forecast, or one of formats 1 to 7. */
   public CampaignInfo(String campaignId, String startedAt, AnswerSettings answerSettings) {
-    this(campaignId, startedAt, answerSettings, null, List.of(), /* open= */ false, List.of());
+    this(
+        campaignId,
+        startedAt,
+        answerSettings,
+        null,
+        List.of(),
+        /* open= */ false,
+        List.of(),
+        /* untilAnswer= */ false);
   }
 
   public CampaignInfo(String campaignId, String startedAt) {

@@ -133,6 +133,17 @@ class ComparisonTest {
   }
 
   @Test
+  void trialsThatTheEvidenceAddedAreNoChangedSetting() throws IOException {
+    CampaignResult fixed = first.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN).build();
+    CampaignResult longer = markUntilAnswer(runWithLatency(second, 19_400));
+
+    assertThat(describeChanges(markUntilAnswer(fixed), longer))
+        .isEqualTo("No change in build, settings or losses.");
+    assertThat(describeChanges(fixed, longer))
+        .isEqualTo("The setting repeats changed from 1 to --until-answer.");
+  }
+
+  @Test
   void pairsTheOnlyProfilesUnderTestAndSelectedOnes() throws IOException {
     CampaignResult before =
         first
@@ -162,6 +173,13 @@ class ComparisonTest {
                 CampaignComparison.of(
                     old, new CampaignComparison.Selection(second.directory, null, after)))
         .hasMessageEndingWith("has no profile 'old'; expected one of new");
+  }
+
+  private static CampaignResult markUntilAnswer(CampaignResult result) {
+    return CampaignResult.of(
+        List.of(result.campaigns().get(0).withUntilAnswer(true)),
+        result.settings(),
+        result.trials());
   }
 
   private static void setOptions(SyntheticCampaign campaign, String strictMode, String... lines) {

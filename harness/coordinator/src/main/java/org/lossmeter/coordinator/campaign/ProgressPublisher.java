@@ -146,7 +146,8 @@ final class ProgressPublisher {
         identity.planDigest(),
         manifests.listSeals(),
         manifests.isOpen(),
-        earlier.listCampaigns());
+        earlier.listCampaigns(),
+        identity.goal().untilAnswer());
   }
 
   private CampaignProgress writeProgress(boolean ended) throws IOException {

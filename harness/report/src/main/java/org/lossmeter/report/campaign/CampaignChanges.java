@@ -2,8 +2,10 @@ package org.lossmeter.report.campaign;
 
 import java.util.List;
 import org.lossmeter.report.CampaignChange;
+import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.comparison.CampaignComparison;
 import org.lossmeter.report.comparison.ChangeText;
+import org.lossmeter.report.comparison.ComparisonSide;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.rules.campaign.CampaignEvaluator;
 import org.lossmeter.rules.campaign.CampaignInput;
@@ -12,16 +14,14 @@ import org.lossmeter.rules.campaign.CampaignInput;
 public final class CampaignChanges {
   private CampaignChanges() {}
 
-  public static List<CampaignChange> listChanges(CampaignInput pool) {
+  /** {@code campaigns} are parallel to the assumptions of {@code pool}. */
+  public static List<CampaignChange> listChanges(CampaignInput pool, List<CampaignInfo> campaigns) {
     int count = pool.assumptions().size();
     if (count < 2) {
       return List.of();
     }
     return CampaignComparison.compareProfiles(
-            createViews(pool, count - 2),
-            pool.settingsByDigest(),
-            createViews(pool, count - 1),
-            pool.settingsByDigest())
+            createSide(pool, campaigns, count - 2), createSide(pool, campaigns, count - 1))
         .stream()
         .flatMap(
             profile ->
@@ -31,8 +31,12 @@ public final class CampaignChanges {
   }
 
   /** Returns the profiles of one campaign alone. */
-  private static List<ProfileView> createViews(CampaignInput pool, int campaignIndex) {
+  private static ComparisonSide createSide(
+      CampaignInput pool, List<CampaignInfo> campaigns, int campaignIndex) {
     CampaignInput campaign = pool.selectCampaign(pool.assumptions().get(campaignIndex));
-    return ProfileView.createViews(campaign, CampaignEvaluator.evaluateCampaign(campaign));
+    return new ComparisonSide(
+        ProfileView.createViews(campaign, CampaignEvaluator.evaluateCampaign(campaign)),
+        pool.settingsByDigest(),
+        campaigns.get(campaignIndex).untilAnswer());
   }
 }

@@ -37,15 +37,15 @@ public record ProfileComparison(
    * @param answer the worst of its variants; null for a control or a calibration
    */
   public record Side(String profile, Expectation expectation, @Nullable Answer answer) {
-    static @Nullable Side of(ProfileSide side) {
-      if (side.variants().isEmpty()) {
+    static @Nullable Side of(ComparisonSide side) {
+      if (side.views().isEmpty()) {
         return null;
       }
-      ProfileSummary first = side.variants().get(0).getProfile();
+      ProfileSummary first = side.views().get(0).getProfile();
       return new Side(
           first.name(),
           first.expectation(),
-          side.variants().stream()
+          side.views().stream()
               .flatMap(view -> view.findAnswer().stream())
               .max(Comparator.naturalOrder())
               .orElse(null));
@@ -80,7 +80,7 @@ public record ProfileComparison(
     }
   }
 
-  public static ProfileComparison of(ProfileSide a, ProfileSide b) {
+  public static ProfileComparison of(ComparisonSide a, ComparisonSide b) {
     Set<String> faultLabels = new LinkedHashSet<>(b.indexRows().keySet());
     faultLabels.addAll(a.indexRows().keySet());
     double correlation = Math.max(a.findCorrelation(), b.findCorrelation());

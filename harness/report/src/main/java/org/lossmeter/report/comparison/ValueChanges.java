@@ -29,17 +29,17 @@ final class ValueChanges {
   /** Splits an option in any server's syntax into its name and its value. */
   private static final Pattern OPTION = Pattern.compile("(\\S+?)(?: = |: | )(.*)", Pattern.DOTALL);
 
-  private final ProfileSide a;
-  private final ProfileSide b;
+  private final ComparisonSide a;
+  private final ComparisonSide b;
   private final Set<ValueChange> changes = new LinkedHashSet<>();
 
-  private ValueChanges(ProfileSide a, ProfileSide b) {
+  private ValueChanges(ComparisonSide a, ComparisonSide b) {
     this.a = a;
     this.b = b;
   }
 
-  static List<ValueChange> listChanges(ProfileSide a, ProfileSide b) {
-    if (a.variants().isEmpty() || b.variants().isEmpty()) {
+  static List<ValueChange> listChanges(ComparisonSide a, ComparisonSide b) {
+    if (a.views().isEmpty() || b.views().isEmpty()) {
       return List.of();
     }
     ValueChanges comparison = new ValueChanges(a, b);
@@ -67,8 +67,8 @@ final class ValueChanges {
                 Kind.SETTING, readSettings(a, before.get(0)), readSettings(b, after.get(0)));
             compareValues(
                 Kind.CAMPAIGN,
-                Map.of("repeats", countTrials(a, fault)),
-                Map.of("repeats", countTrials(b, fault)));
+                Map.of("repeats", describeRepeats(a, fault)),
+                Map.of("repeats", describeRepeats(b, fault)));
           }
         });
     if (Collections.disjoint(rowsA.keySet(), rowsB.keySet())) {
@@ -80,13 +80,15 @@ final class ValueChanges {
     }
   }
 
-  private static String countTrials(ProfileSide side, String fault) {
-    return Long.toString(
-        side.listTrials(fault).stream().map(TrialSummary::trialId).distinct().count());
+  private static String describeRepeats(ComparisonSide side, String fault) {
+    return side.untilAnswer()
+        ? "--until-answer"
+        : Long.toString(
+            side.listTrials(fault).stream().map(TrialSummary::trialId).distinct().count());
   }
 
   /** Omits a preset's steps, which follow from the other settings. */
-  private static Map<String, String> readSettings(ProfileSide side, CampaignRow row) {
+  private static Map<String, String> readSettings(ComparisonSide side, CampaignRow row) {
     Map<String, String> values =
         RecordedSettings.flattenSettings(
             RecordedSettings.findSettings(row, side.settingsByDigest()));
@@ -100,8 +102,7 @@ final class ValueChanges {
   private void compareServers() {
     if (Stream.of(a, b)
         .anyMatch(
-            side ->
-                side.variants().stream().allMatch(view -> view.getProfile().servers() == null))) {
+            side -> side.views().stream().allMatch(view -> view.getProfile().servers() == null))) {
       return;
     }
     compareVariants(Kind.SERVER, ValueChanges::listReported);
@@ -122,7 +123,7 @@ final class ValueChanges {
     // Recordings of earlier formats have a digest and no lines.
     boolean legacy =
         Stream.of(a, b)
-            .flatMap(side -> side.variants().stream())
+            .flatMap(side -> side.views().stream())
             .anyMatch(view -> view.getProfile().hasLegacyFormat());
     if (legacy || (removed.isEmpty() && added.isEmpty())) {
       return;
@@ -158,8 +159,8 @@ final class ValueChanges {
     return values;
   }
 
-  private static List<String> listConfigurationLines(ProfileSide side) {
-    return side.variants().stream()
+  private static List<String> listConfigurationLines(ComparisonSide side) {
+    return side.views().stream()
         .flatMap(view -> Stream.ofNullable(view.findObservedSetup()))
         .flatMap(setup -> setup.configurationLines().stream())
         .distinct()
@@ -192,9 +193,9 @@ final class ValueChanges {
 
   /** Lists the values of the variants in turn. */
   private static Map<String, String> mergeVariants(
-      ProfileSide side, Function<ProfileView, Map<String, String>> reader) {
+      ComparisonSide side, Function<ProfileView, Map<String, String>> reader) {
     Map<String, Set<String>> values = new TreeMap<>();
-    side.variants()
+    side.views()
         .forEach(
             view ->
                 reader

@@ -1,0 +1,66 @@
+package org.lossmeter.report.comparison;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.lossmeter.common.Lists;
+import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.view.Phrases;
+import org.lossmeter.report.view.ProfileView;
+import org.lossmeter.result.CampaignRow;
+import org.lossmeter.result.TrialSummary;
+
+/**
+ * One side of a comparison: profiles of one campaign.
+ *
+ * @param views after {@link #selectProfile}, that profile's variants; empty if the campaign lacks
+ *     it
+ */
+public record ComparisonSide(
+    List<ProfileView> views, Map<String, JsonNode> settingsByDigest, boolean untilAnswer) {
+  static ComparisonSide of(CampaignResult result) {
+    return new ComparisonSide(
+        result.describeProfiles(), result.settings(), result.campaigns().get(0).untilAnswer());
+  }
+
+  ComparisonSide selectProfile(String name) {
+    return new ComparisonSide(
+        views.stream().filter(view -> view.getProfile().name().equals(name)).toList(),
+        settingsByDigest,
+        untilAnswer);
+  }
+
+  List<String> listNames(Predicate<ProfileView> condition) {
+    return views.stream()
+        .filter(condition)
+        .map(view -> view.getProfile().name())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the rows by their fault's label. A fault has several only if its servers differ. */
+  Map<String, List<CampaignRow>> indexRows() {
+    return Lists.groupBy(
+        views.stream().flatMap(view -> view.getProfile().rows().stream()).toList(),
+        Phrases::describeFault);
+  }
+
+  List<TrialSummary> listTrials() {
+    return views.stream().flatMap(view -> view.getProfile().trials().stream()).toList();
+  }
+
+  List<TrialSummary> listTrials(String faultLabel) {
+    return views.stream()
+        .flatMap(
+            view ->
+                view.getProfile().rows().stream()
+                    .filter(row -> Phrases.describeFault(row).equals(faultLabel))
+                    .flatMap(row -> view.listTrials(row).stream()))
+        .toList();
+  }
+
+  double findCorrelation() {
+    return views.stream().mapToDouble(view -> view.getProfile().correlation()).max().orElse(0);
+  }
+}
