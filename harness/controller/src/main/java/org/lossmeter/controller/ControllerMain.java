@@ -31,7 +31,14 @@ public final class ControllerMain {
     ControllerThread thread = new ControllerThread();
     ControllerPorts ports = ProcessPorts.createPorts(context, controllerId, thread);
     CompletableFuture.supplyAsync(() -> new TrialController(plan, ports), thread)
-        .thenComposeAsync(TrialController::runAttempt, thread)
+        .thenComposeAsync(
+            controller -> {
+              // A plan is applied in a later task of this thread, and so after the start.
+              context.setPlanListener(
+                  latest -> thread.execute(() -> controller.updatePlan(latest)));
+              return controller.runAttempt();
+            },
+            thread)
         .whenComplete(
             (progress, failure) -> {
               if (failure != null) {

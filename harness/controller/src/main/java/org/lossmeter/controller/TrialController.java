@@ -83,6 +83,11 @@ public final class TrialController {
         .whenComplete((progress, failure) -> timers.cancelAll());
   }
 
+  /** Applies the replacement of a ledger node. Call it only after {@link #runAttempt}. */
+  public void updatePlan(AttemptPlan plan) {
+    context.processWatch().updatePlan(plan);
+  }
+
   /** The finished rounds keep their verdicts only if the ledger can still commit a decision. */
   private CompletableFuture<Optional<Invalidity>> confirmMajority(Invalidity abort) {
     if (abort.cause() == null || loadPhase == null || loadPhase.listFinishedRounds().isEmpty()) {

@@ -23,6 +23,7 @@ import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -31,11 +32,14 @@ final class LedgerCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Path directory;
-  private final AttemptPlan plan;
+
   private final EventLoopGroup writerGroup = EventLoops.createGroup(2, "test-writer");
   private final Map<Integer, LedgerServer> servers = new HashMap<>();
   private final Map<Integer, Integer> incarnations = new HashMap<>();
   private final List<LedgerSession> sessions = new ArrayList<>();
+  private final List<Dialer> dialers = new ArrayList<>();
+  private final List<LedgerServer> formerServers = new ArrayList<>();
+  private AttemptPlan plan;
 
   LedgerCluster(Path directory, int nodeCount, int quorumTimeoutSeconds) {
     this.directory = directory;
@@ -56,8 +60,28 @@ final class LedgerCluster implements AutoCloseable {
               Files.createDirectories(directory.resolve("runtime-" + number)).toString(),
               null,
               null);
-      servers.put(number, LedgerNodeMain.startServer(new ProcessContext(configuration)));
+      ProcessContext context = new ProcessContext(configuration);
+      dialers.add(context.getDialer());
+      servers.put(number, LedgerNodeMain.startServer(context));
     }
+  }
+
+  /** Starts the node with an empty disk at a new address, and returns its process so far. */
+  LedgerServer replaceNode(int number) throws IOException {
+    String name = Role.LEDGER.formatName(number);
+    LedgerServer former = servers.remove(number);
+    formerServers.add(former);
+    ProcessPlan spare = LoopbackPlans.createPlan(plan.settings()).getProcess(name);
+    plan = plan.replaceLedgerNode(name, spare.agent(), spare.address());
+    dialers.forEach(dialer -> dialer.updatePlan(plan));
+    incarnations.remove(number);
+    startNodes(number);
+    return former;
+  }
+
+  private Dialer createDialer(String name) {
+    dialers.add(new Dialer(plan, name, new LinkTable()));
+    return dialers.get(dialers.size() - 1);
   }
 
   void stopNodes(int... numbers) throws IOException {
@@ -76,7 +100,8 @@ final class LedgerCluster implements AutoCloseable {
   }
 
   Path getDataDirectory(int number) {
-    return directory.resolve("data-" + number);
+    return directory.resolve(
+        "data-" + number + "-" + plan.countReplacements(Role.LEDGER.formatName(number)));
   }
 
   Path getFile(int number) {
@@ -84,14 +109,12 @@ final class LedgerCluster implements AutoCloseable {
   }
 
   NumberedStream openWriter(String stream) {
-    return new NumberedStream(
-        plan, new Dialer(plan, "worker-1", new LinkTable()), writerGroup.next(), stream);
+    return new NumberedStream(plan, createDialer("worker-1"), writerGroup.next(), stream);
   }
 
   /** Opens a session that supersedes all earlier ones. */
   LedgerSession openSession() {
-    LedgerSession session =
-        LedgerSession.open(plan, new Dialer(plan, "controller", new LinkTable()), sessions.size());
+    LedgerSession session = LedgerSession.open(plan, createDialer("controller"), sessions.size());
     sessions.add(session);
     return session;
   }
@@ -104,7 +127,8 @@ final class LedgerCluster implements AutoCloseable {
   public void close() throws IOException {
     sessions.forEach(LedgerSession::close);
     EventLoops.shutDownGroup(writerGroup);
-    for (LedgerServer server : servers.values()) {
+    formerServers.addAll(servers.values());
+    for (LedgerServer server : formerServers) {
       server.close();
     }
   }

@@ -2,6 +2,7 @@ package org.lossmeter.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.lossmeter.ledger.LedgerCluster.awaitResult;
 
 import java.io.IOException;
@@ -20,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.ledger.network.LedgerServer;
 import org.lossmeter.ledger.protocol.Limits;
+import org.lossmeter.ledger.protocol.NodeState;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.SealedStream;
 
@@ -67,6 +70,28 @@ class LedgerSocketTest {
 
     SealEvidence seal = sealAndVerify();
 
+    assertThat(seal.streams()).extracting(SealedStream::entryCount).containsExactly(9_000L);
+    assertThat(seal.epoch()).isEqualTo(4);
+    assertThat(awaitResult(cluster.openSession().recoverDecisions())).containsOnlyKeys("phase");
+  }
+
+  @Test
+  void keepsEverythingWhenEachNodeIsReplacedWhileItsFormerProcessRuns() throws IOException {
+    startCluster(3, 1, 2, 3);
+    cluster.awaitInService(1, 2, 3);
+    LedgerSession session = cluster.openSession();
+    awaitResult(session.decide("phase", new byte[] {7}));
+    NumberedStream stream = cluster.openWriter("stream");
+    for (int number = 1; number <= 3; number++) {
+      awaitResult(stream.appendEntries(2_000, 1_000));
+      LedgerServer former = cluster.replaceNode(number);
+      awaitResult(stream.appendEntries(1_000, 1_000));
+      cluster.awaitInService(number);
+      await().atMost(LedgerCluster.TIMEOUT).until(() -> former.getState() == NodeState.REPLACED);
+    }
+
+    assertThat(awaitResult(session.decide("phase", new byte[] {8}))).containsExactly(7);
+    SealEvidence seal = sealAndVerify();
     assertThat(seal.streams()).extracting(SealedStream::entryCount).containsExactly(9_000L);
     assertThat(seal.epoch()).isEqualTo(4);
     assertThat(awaitResult(cluster.openSession().recoverDecisions())).containsOnlyKeys("phase");

@@ -3,6 +3,7 @@ package org.lossmeter.oracle.campaign;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +23,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A campaign on several machines, each of whose rounds loses writes. Its first attempt is disturbed
- * at a random time after round 1. The oracle watches every attempt. Run it once.
+ * in or after a given round. The oracle watches every attempt. Run it once.
  */
 public final class DisturbedCampaign {
   private static final Logger LOGGER = LoggerFactory.getLogger(DisturbedCampaign.class);
-  private static final int ROUND_COUNT = 3;
+  private static final Duration LEDGER_LOSS_INTERVAL = Duration.ofSeconds(30);
   private static final int MAX_DELAY_MILLIS = 8000;
 
   /** What happens to the first attempt. A coordinator that has ended is resumed. */
@@ -37,7 +38,24 @@ public final class DisturbedCampaign {
     FULL_DISK,
     KILLED_LEDGER_MACHINES,
     TERMINATED_COORDINATOR,
-    KILLED_COORDINATOR
+    KILLED_COORDINATOR,
+    LATE_KILLED_MACHINE(12, 11, 1),
+    /** The second loss follows the first by {@link #LEDGER_LOSS_INTERVAL}. */
+    SUCCESSIVE_LEDGER_MACHINES(12, 2, 2);
+
+    private final int roundCount;
+    private final int disturbedRound;
+    private final int spareMachineCount;
+
+    Disturbance() {
+      this(3, 2, 0);
+    }
+
+    Disturbance(int roundCount, int disturbedRound, int spareMachineCount) {
+      this.roundCount = roundCount;
+      this.disturbedRound = disturbedRound;
+      this.spareMachineCount = spareMachineCount;
+    }
   }
 
   private final Disturbance disturbance;
@@ -73,7 +91,11 @@ public final class DisturbedCampaign {
               "--output",
               output.directory().toString()));
       arguments.addAll(
-          inventory.startMachines(launcher, directory, disturbance == Disturbance.FULL_DISK));
+          inventory.startMachines(
+              launcher,
+              directory,
+              disturbance == Disturbance.FULL_DISK,
+              disturbance.spareMachineCount));
       startCoordinator();
       try {
         while (awaitNextAttempt()) {
@@ -82,6 +104,7 @@ public final class DisturbedCampaign {
         report =
             CampaignCheck.checkCampaign(
                 output, getCoordinator().awaitExitCode(), attempts, launcher);
+        checkCost(report);
       } finally {
         getCoordinator().close();
       }
@@ -93,9 +116,35 @@ public final class DisturbedCampaign {
     return report;
   }
 
+  /** Compares the promotions that the oracle saw with the planned rounds. */
+  private void checkCost(CheckReport report) throws IOException {
+    if (disturbance.spareMachineCount == 0) {
+      return;
+    }
+    boolean losesTrialMachine = disturbance == Disturbance.LATE_KILLED_MACHINE;
+    Promise promise = losesTrialMachine ? Promise.CONTINUATION : Promise.LEDGER_REPLACEMENT;
+    int repeatedCount = losesTrialMachine ? 1 : 0;
+    long failoverCount = report.figures().getOrDefault("campaign_failovers", 0L);
+    long promotionCount = report.figures().getOrDefault("campaign_promotions", 0L);
+    report.expectTrue(
+        promise,
+        failoverCount == disturbance.roundCount
+            && promotionCount <= disturbance.roundCount + repeatedCount
+            && attempts.size() <= 1 + repeatedCount,
+        "%d attempts took %d promotions for %d of %d rounds"
+            .formatted(attempts.size(), promotionCount, failoverCount, disturbance.roundCount));
+    // A replacement raises the epoch from 1, and no ledger node restarts here.
+    report
+        .figures()
+        .put(
+            "replaced_ledger_nodes",
+            attempts.get(0).files().readJson("recording/trial.json").at("/seal/epoch").asLong(1)
+                - 1);
+  }
+
   private Path writeDefinition(TapServer tap) throws IOException {
     Scenario scenario = new Scenario(seed);
-    RoundScenario.applySettings(scenario, ROUND_COUNT, "1s");
+    RoundScenario.applySettings(scenario, disturbance.roundCount, "1s");
     scenario.settings.putAll(Map.of("load.tap", tap.getAddress(), "replication.mode", "async"));
     scenario.settings.remove("seed");
     Path file = directory.resolve("settings.json");
@@ -116,7 +165,7 @@ public final class DisturbedCampaign {
         new LossmeterProcess(
             launcher.createCommand(arguments.toArray(String[]::new)),
             Files.createDirectory(directory.resolve("coordinator-" + (coordinators.size() + 1))),
-            2 * ROUND_COUNT));
+            2 * disturbance.roundCount));
   }
 
   private LossmeterProcess getCoordinator() {
@@ -139,11 +188,12 @@ public final class DisturbedCampaign {
         watcher.startWatching("builtin");
       }
       if (attempts.isEmpty()) {
-        trial.awaitActivity("round 2 of");
+        String round = "round " + disturbance.disturbedRound + " of " + disturbance.roundCount;
+        trial.awaitActivity(round);
         readMillis = System.currentTimeMillis();
         Thread.sleep(
             new SplittableRandom(seed + disturbance.name().hashCode()).nextInt(MAX_DELAY_MILLIS));
-        if (trial.hasLoggedActivity("round 2 of " + ROUND_COUNT + ": restoring")) {
+        if (trial.hasLoggedActivity(round + ": restoring")) {
           readMillis = System.currentTimeMillis();
         }
         disturbAttempt(trial);
@@ -157,12 +207,17 @@ public final class DisturbedCampaign {
   private void disturbAttempt(RunningTrial trial) throws IOException, InterruptedException {
     LocalMachine machine = trial.findMachine("database-1");
     switch (disturbance) {
-      case KILLED_MACHINE -> MachineFault.KILL.injectFault(machine);
+      case KILLED_MACHINE, LATE_KILLED_MACHINE -> MachineFault.KILL.injectFault(machine);
       case RESTARTED_MACHINE -> MachineFault.RESTART.injectFault(machine);
       case PAUSED_MACHINE -> MachineFault.PAUSE.injectFault(machine);
       case FULL_DISK -> MachineFault.FULL_DISK.injectFault(machine);
       case KILLED_LEDGER_MACHINES -> {
         MachineFault.KILL.injectFault(trial.findMachine("ledger-1"));
+        MachineFault.KILL.injectFault(trial.findMachine("ledger-2"));
+      }
+      case SUCCESSIVE_LEDGER_MACHINES -> {
+        MachineFault.KILL.injectFault(trial.findMachine("ledger-1"));
+        Thread.sleep(LEDGER_LOSS_INTERVAL.toMillis());
         MachineFault.KILL.injectFault(trial.findMachine("ledger-2"));
       }
       case TERMINATED_COORDINATOR -> restartCoordinator(Libc.SIGTERM);

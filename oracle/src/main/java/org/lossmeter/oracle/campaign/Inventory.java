@@ -16,9 +16,9 @@ final class Inventory implements AutoCloseable {
   private final List<LocalMachine> machines = new ArrayList<>();
 
   /** Returns the arguments that make a command use the new machines. */
-  List<String> startMachines(Launcher launcher, Path directory, boolean mountsDisks)
+  List<String> startMachines(Launcher launcher, Path directory, boolean mountsDisks, int spareCount)
       throws IOException, InterruptedException {
-    for (int number = 1; number <= MACHINE_COUNT; number++) {
+    for (int number = 1; number <= MACHINE_COUNT + spareCount; number++) {
       LocalMachine machine = new LocalMachine(launcher, directory.resolve("machine-" + number));
       machines.add(machine);
       if (mountsDisks) {

@@ -105,7 +105,10 @@ public final class ScenarioRunner {
     if (scenario.machineFault != null) {
       arguments.addAll(
           inventory.startMachines(
-              launcher, directory, scenario.machineFault == MachineFault.FULL_DISK));
+              launcher,
+              directory,
+              scenario.machineFault == MachineFault.FULL_DISK,
+              /* spareCount= */ 0));
     }
     scenario.overrides.forEach(
         (key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));

@@ -3,6 +3,7 @@ package org.lossmeter.oracle.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Compares a campaign that lost writes with what the oracle saw of each of its attempts. */
 public final class CampaignCheck {
@@ -21,6 +22,8 @@ public final class CampaignCheck {
   private long trueLossCount;
   private long readLossCount;
   private long losingRoundCount;
+  private long promotionCount;
+  private long countedWriteCount;
 
   private CampaignCheck(CheckReport report, Launcher launcher) {
     this.report = report;
@@ -67,7 +70,11 @@ public final class CampaignCheck {
     if (valid) {
       new ClassificationCheck(attempt.wire(), new RecordedOutcomes(files), part)
           .checkOutcomes(/* retries= */ false);
+      countedWriteCount += result.requiredAt("/counts/issued").asLong();
+    } else if (result.has("kept_rounds")) {
+      checkKeptRounds(attempt, result, trueLoss, part);
     }
+    promotionCount += attempt.periods().stream().filter(WritablePeriod::promoted).count();
     ReprocessingCheck.checkRecording(
         files, launcher, files.directory().resolve("reprocessed"), part);
     trueLossCount += trueLoss.countIdentities();
@@ -79,8 +86,63 @@ public final class CampaignCheck {
     report.addReport(files.directory().getFileName() + ": ", part);
   }
 
+  /** The counts can be compared with the recording only if that has no further round. */
+  private void checkKeptRounds(
+      Attempt attempt, JsonNode result, IdentitySet trueLoss, CheckReport part) throws IOException {
+    RecordedOutcomes outcomes = new RecordedOutcomes(attempt.files());
+    new ClassificationCheck(attempt.wire(), outcomes, part).checkOutcomesUntilLastRead();
+    JsonNode rounds = result.required("kept_rounds");
+    if (rounds.size() == result.required("round_findings").size()) {
+      IdentitySet acks = outcomes.getOutcome("acknowledged");
+      Map.of(
+              "issued",
+              outcomes.issued,
+              "lost",
+              acks.intersectWith(trueLoss),
+              "acknowledged_present",
+              acks.subtractSet(trueLoss))
+          .forEach(
+              (name, expected) ->
+                  part.expectTrue(
+                      Promise.CONTINUATION,
+                      sumCounts(rounds, name) == expected.countIdentities(),
+                      "the kept rounds have %s=%d, expected %d"
+                          .formatted(name, sumCounts(rounds, name), expected.countIdentities())));
+    }
+    countedWriteCount += sumCounts(rounds, "issued");
+    part.figures().put("kept_rounds", (long) rounds.size());
+  }
+
+  private static long sumCounts(JsonNode rounds, String name) {
+    return rounds
+        .valueStream()
+        .mapToLong(round -> round.required("counts").required(name).asLong())
+        .sum();
+  }
+
+  private void checkCounting(JsonNode totals) {
+    long issuedCount = totals.at("/counts/issued").asLong();
+    report.expectTrue(
+        Promise.CONTINUATION,
+        issuedCount <= countedWriteCount,
+        "the campaign counts " + issuedCount + " writes, and its attempts " + countedWriteCount);
+    long failoverCount = totals.required("failovers").asLong();
+    report.expectTrue(
+        Promise.CONTINUATION,
+        failoverCount <= promotionCount,
+        "the campaign counts "
+            + failoverCount
+            + " failovers for "
+            + promotionCount
+            + " promotions");
+    report.figures().put("campaign_failovers", failoverCount);
+    report.figures().put("campaign_promotions", promotionCount);
+    report.figures().put("campaign_writes", issuedCount);
+  }
+
   private void checkTotals(JsonNode campaign, int exitCode) {
     JsonNode totals = campaign.required("totals");
+    checkCounting(totals);
     checkBounds(totals.path("loss_bounds"), readLossCount, trueLossCount, report);
     long countedRounds =
         totals.required("failovers_with_loss").asLong()

@@ -18,6 +18,15 @@ final class ClassificationCheck {
 
   /** Compares outcomes.csv with the wire. It needs no primary. */
   void checkOutcomes(boolean retries) {
+    checkOutcomes(retries, wire.sent);
+  }
+
+  /** Like {@link #checkOutcomes(boolean)}, for a recording that ends with a round's read. */
+  void checkOutcomesUntilLastRead() {
+    checkOutcomes(/* retries= */ false, wire.sent.intersectWith(outcomes.issued.fillPrefixes()));
+  }
+
+  private void checkOutcomes(boolean retries, IdentitySet sent) {
     if (retries) {
       report.recordSize("retried", wire.sentTwice);
     } else {
@@ -28,11 +37,10 @@ final class ClassificationCheck {
         outcomes.getOutcome("rejected").intersectWith(wire.withoutReply),
         "rejected although an attempt got no reply");
     expectNone(Promise.CLASSIFICATION, outcomes.listedTwice, "two outcomes");
-    expectNone(
-        Promise.CLASSIFICATION, wire.sent.subtractSet(outcomes.issued), "sent but not issued");
+    expectNone(Promise.CLASSIFICATION, sent.subtractSet(outcomes.issued), "sent but not issued");
     expectNone(
         Promise.DURABLE_ACKS,
-        wire.acknowledged.subtractSet(outcomes.findPossibleAcks()),
+        wire.acknowledged.intersectWith(sent).subtractSet(outcomes.findPossibleAcks()),
         "ack delivered but neither recorded nor uncovered");
     outcomes.acknowledgedByNode.forEach(
         (node, identities) ->

@@ -63,6 +63,14 @@ public final class IdentitySet {
     return combineSets(other, BitSet::andNot);
   }
 
+  /** Returns each client's identities up to its highest member. */
+  IdentitySet fillPrefixes() {
+    IdentitySet prefixes = new IdentitySet();
+    listClients()
+        .forEach(clientId -> prefixes.addRange(clientId, 0, getSequences(clientId).length() - 1L));
+    return prefixes;
+  }
+
   /** Formats a few members as {@code client_id:sequence}. */
   String formatSample() {
     return listClients().stream()

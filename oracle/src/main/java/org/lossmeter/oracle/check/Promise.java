@@ -26,6 +26,11 @@ public enum Promise {
       "published_loss"),
   LEDGER_MACHINE(
       "The failure of a machine with only a ledger minority costs no round", "machine_faults"),
+  CONTINUATION(
+      "A lost machine costs at most one round, and no round or write counts twice", "kept_rounds"),
+  LEDGER_REPLACEMENT(
+      "Lost ledger machines cost no round if each replacement has time to catch up",
+      "replaced_ledger_nodes"),
   OLD_DISK(
       "A built-in node with an old or empty disk never votes before it catches up",
       "restored_disks"),

@@ -40,7 +40,7 @@ public final class Dialer implements AutoCloseable {
   private static final String TAP_NODE_HEADER = "X-Lossmeter-Node";
   private static final String TAP_WORKER_HEADER = "X-Lossmeter-Worker";
 
-  private final AttemptPlan plan;
+  private volatile AttemptPlan plan;
   private final String selfName;
   private final LinkTable links;
   private final boolean worker;
@@ -72,6 +72,11 @@ public final class Dialer implements AutoCloseable {
 
   public AttemptPlan getPlan() {
     return plan;
+  }
+
+  /** Later connections go to the addresses of {@code newPlan}. */
+  public void updatePlan(AttemptPlan newPlan) {
+    plan = newPlan;
   }
 
   public String getSelfName() {

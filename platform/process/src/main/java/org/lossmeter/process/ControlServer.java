@@ -8,8 +8,10 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.lossmeter.common.Json;
 import org.lossmeter.network.LinkControl;
+import org.lossmeter.settings.AttemptPlan;
 
 /**
  * Answers the agent's {@link ControlRequest}s inside a role process, one at a time and in order.
@@ -18,9 +20,19 @@ public final class ControlServer {
   private final BufferedReader input;
   private final PrintStream output;
   private final LinkControl links;
+  private final Consumer<AttemptPlan> planListener;
   private CompletableFuture<Void> lastRequest = CompletableFuture.allOf();
 
   public ControlServer(InputStream input, PrintStream output, LinkControl links) {
+    this(input, output, links, plan -> {});
+  }
+
+  public ControlServer(
+      InputStream input,
+      PrintStream output,
+      LinkControl links,
+      Consumer<AttemptPlan> planListener) {
+    this.planListener = planListener;
     this.input = new BufferedReader(new InputStreamReader(input, UTF_8));
     this.output = output;
     this.links = links;
@@ -46,7 +58,7 @@ public final class ControlServer {
     ControlRequest request = Json.fromBytes(line.getBytes(UTF_8), ControlRequest.class);
     lastRequest =
         lastRequest
-            .thenCompose(done -> request.applyTo(links))
+            .thenCompose(done -> request.applyTo(links, planListener))
             .thenAccept(
                 counts ->
                     printLine(

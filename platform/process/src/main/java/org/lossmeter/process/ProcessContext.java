@@ -1,6 +1,7 @@
 package org.lossmeter.process;
 
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkTable;
 import org.lossmeter.settings.AttemptPlan;
@@ -14,6 +15,7 @@ public final class ProcessContext implements AutoCloseable {
   private final LinkTable linkTable = new LinkTable();
   private final Dialer dialer;
   private final EventLog eventLog;
+  private Consumer<AttemptPlan> planListener = plan -> {};
 
   public ProcessContext(ProcessConfiguration configuration) {
     this.configuration = configuration;
@@ -25,8 +27,21 @@ public final class ProcessContext implements AutoCloseable {
     return configuration;
   }
 
+  /** Returns the latest plan. Only its ledger nodes differ from the configuration's. */
   public AttemptPlan getPlan() {
-    return configuration.plan();
+    return dialer.getPlan();
+  }
+
+  /** Applies the replacement of a ledger node. */
+  public synchronized void updatePlan(AttemptPlan plan) {
+    dialer.updatePlan(plan);
+    planListener.accept(plan);
+  }
+
+  /** Passes the latest plan and every later one to {@code listener}, which must not block. */
+  public synchronized void setPlanListener(Consumer<AttemptPlan> listener) {
+    planListener = listener;
+    listener.accept(getPlan());
   }
 
   public String getName() {

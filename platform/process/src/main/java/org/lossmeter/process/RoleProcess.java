@@ -49,7 +49,8 @@ public final class RoleProcess {
     LogTimestamps.redirectStandardStreams(clockOffset);
 
     ProcessContext context = new ProcessContext(configuration);
-    ControlServer control = new ControlServer(System.in, controlOutput, context.getLinkTable());
+    ControlServer control =
+        new ControlServer(System.in, controlOutput, context.getLinkTable(), context::updatePlan);
     // A restarted process must obey the active link rules from its first connection on.
     control.serveBufferedRequests();
     Thread leaseThread =

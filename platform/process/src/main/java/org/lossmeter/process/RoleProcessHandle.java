@@ -19,6 +19,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
+import org.lossmeter.settings.AttemptPlan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,12 +77,25 @@ public final class RoleProcessHandle implements LinkControl {
         sendRequest(ControlRequest.Operation.DISCARD_FROM, null, deadProcess));
   }
 
-  private synchronized CompletableFuture<List<LinkCount>> sendRequest(
+  /** See {@link ProcessContext#updatePlan}. */
+  public void updatePlan(AttemptPlan plan) {
+    sendRequest(ControlRequest.Operation.UPDATE_PLAN, null, "", plan);
+  }
+
+  private CompletableFuture<List<LinkCount>> sendRequest(
       ControlRequest.Operation operation, @Nullable LinkRule rule, String name) {
+    return sendRequest(operation, rule, name, null);
+  }
+
+  private synchronized CompletableFuture<List<LinkCount>> sendRequest(
+      ControlRequest.Operation operation,
+      @Nullable LinkRule rule,
+      String name,
+      @Nullable AttemptPlan plan) {
     if (writer.isShutdown()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    ControlRequest request = new ControlRequest(nextId++, operation, rule, name);
+    ControlRequest request = new ControlRequest(nextId++, operation, rule, name, plan);
     byte[] line = (new String(Json.toBytes(request), UTF_8) + "\n").getBytes(UTF_8);
     CompletableFuture<List<LinkCount>> reply = new CompletableFuture<>();
     pendingReplies.put(request.id(), reply);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.topology.Link;
@@ -17,6 +18,7 @@ import org.lossmeter.settings.topology.Link;
  * Everything that the processes of one attempt must agree on.
  *
  * @param formerControllerAgents the agent that each move took the controller from, in order
+ * @param formerLedgerNodes the ledger node that each replacement took out, in order
  * @param managerPassword guards a failover tool's API that can run programs. Unlike {@code token},
  *     it is not given to the user.
  */
@@ -31,6 +33,8 @@ public record AttemptPlan(
     int controllerGeneration,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Endpoint> formerControllerAgents,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<ProcessPlan> formerLedgerNodes,
     @Nullable ServerCertificate certificate,
     String managerPassword)
     implements AttemptPlanBuilder.With {
@@ -51,6 +55,7 @@ public record AttemptPlan(
         processes,
         proxies,
         controllerGeneration,
+        List.of(),
         List.of(),
         null,
         UUID.randomUUID().toString());
@@ -81,6 +86,41 @@ public record AttemptPlan(
   @JsonIgnore
   public List<Endpoint> getAgents() {
     return processes.stream().map(ProcessPlan::agent).distinct().toList();
+  }
+
+  /** Returns this plan with the ledger node {@code name} at {@code address} on {@code agent}. */
+  public AttemptPlan replaceLedgerNode(String name, Endpoint agent, Endpoint address) {
+    ProcessPlan former = getProcess(name);
+    List<ProcessPlan> replaced = new ArrayList<>(processes);
+    replaced.set(
+        processes.indexOf(former),
+        new ProcessPlan(name, former.role(), former.number(), agent, address));
+    return withProcesses(replaced)
+        .withFormerLedgerNodes(
+            Stream.concat(formerLedgerNodes.stream(), Stream.of(former)).toList());
+  }
+
+  public int countReplacements(String name) {
+    return (int) formerLedgerNodes.stream().filter(node -> node.name().equals(name)).count();
+  }
+
+  /** Returns a number that every move of the controller and every replacement raises. */
+  public int computeRevision() {
+    return controllerGeneration + formerLedgerNodes.size();
+  }
+
+  /**
+   * Returns whether this plan and {@code earlier} may both be in force. Otherwise two coordinators
+   * have changed the ledger independently, and two of its processes could get one start number.
+   */
+  public boolean isCompatibleWith(AttemptPlan earlier) {
+    return listAllLedgerNodes().containsAll(earlier.listAllLedgerNodes())
+        && (formerLedgerNodes.equals(earlier.formerLedgerNodes)
+            || controllerGeneration >= earlier.controllerGeneration);
+  }
+
+  private List<ProcessPlan> listAllLedgerNodes() {
+    return Stream.concat(formerLedgerNodes.stream(), getProcesses(Role.LEDGER).stream()).toList();
   }
 
   /** Returns this plan with the nodes of {@code cluster} as its database nodes, and no proxies. */

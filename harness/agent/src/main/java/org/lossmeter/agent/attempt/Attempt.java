@@ -102,7 +102,7 @@ public final class Attempt {
     return addresses;
   }
 
-  /** Starts the local processes of {@code plan}, or moves the controller as a newer plan says. */
+  /** Starts the local processes of {@code plan}, or applies the changes of a newer plan. */
   public synchronized void applyPlan(AttemptPlan plan) throws IOException {
     requireActive();
     AttemptPlan current = state.plan();
@@ -114,21 +114,32 @@ public final class Attempt {
                 + plan.settings().database().cluster());
       }
     }
-    if (current == null || plan.controllerGeneration() > current.controllerGeneration()) {
+    if (current != null && !plan.isCompatibleWith(current)) {
+      throw new IOException(
+          "the ledger nodes of attempt "
+              + attemptId
+              + " were replaced in another way: "
+              + current.getProcesses(Role.LEDGER));
+    }
+    if (current == null || plan.computeRevision() > current.computeRevision()) {
       saveState(new State(state.addresses(), plan, true));
       DurableFiles.replace(resolveMarker(RUNNING_MARKER), new byte[0]);
-      if (deployment == null) {
+      if (deployment == null || current == null) {
         deployment =
             new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
-
         getDeployment().startProcesses();
-      } else {
-        if (current != null && hasLocalController(current)) {
+        return;
+      }
+      if (plan.controllerGeneration() > current.controllerGeneration()) {
+        if (hasLocalController(current)) {
           // The successor decides how the attempt ends.
           abort = null;
           Files.deleteIfExists(resolveMarker(ABORT_FILE_NAME));
         }
         getDeployment().moveController(plan);
+      }
+      if (!plan.formerLedgerNodes().equals(current.formerLedgerNodes())) {
+        getDeployment().updateLedgerNodes(plan);
       }
     }
   }

@@ -151,12 +151,27 @@ public final class Deployment {
 
   void moveController(AttemptPlan newPlan) throws IOException {
     ProcessPlan controller = newPlan.getProcesses(Role.CONTROLLER).get(0);
-    List<ManagedProcess> replaced = Stream.ofNullable(processes.remove(controller.name())).toList();
-    retireProcesses(replaced);
-    awaitExits(replaced);
+    removeProcess(controller.name());
     addIfLocal(newPlan, controller);
     Optional.ofNullable(processes.get(controller.name()))
         .ifPresent(ManagedProcess::startSupervision);
+  }
+
+  /** Ends a local ledger node that was replaced, and tells the harness where the new ones are. */
+  void updateLedgerNodes(AttemptPlan newPlan) {
+    dialer.updatePlan(newPlan);
+    newPlan.getProcesses(Role.LEDGER).stream()
+        .filter(node -> !node.equals(plan.getProcess(node.name())))
+        .forEach(node -> removeProcess(node.name()));
+    processes.values().stream()
+        .filter(process -> !process.getRole().isUnderTest())
+        .forEach(process -> process.updatePlan(newPlan));
+  }
+
+  private void removeProcess(String name) {
+    List<ManagedProcess> removed = Stream.ofNullable(processes.remove(name)).toList();
+    retireProcesses(removed);
+    awaitExits(removed);
   }
 
   void stopProcesses() throws IOException {

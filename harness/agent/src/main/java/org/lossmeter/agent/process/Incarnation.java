@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.RoleProcessHandle;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Signal;
 import org.slf4j.LoggerFactory;
 
@@ -114,6 +115,12 @@ public final class Incarnation {
   /** Returns the link control of a role process; empty for a native program. */
   public Optional<LinkControl> findLinkControl() {
     return Optional.ofNullable(control);
+  }
+
+  void updatePlan(AttemptPlan plan) {
+    if (control != null) {
+      control.updatePlan(plan);
+    }
   }
 
   public boolean isStopped() {

@@ -21,6 +21,7 @@ import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
 import org.lossmeter.storage.StorageControl;
@@ -44,7 +45,7 @@ public final class ManagedProcess {
   /** A server may take this long to exit after a step has made a disk operation fail. */
   private static final Duration DISK_EXIT_DELAY = Duration.ofSeconds(30);
 
-  private final ProcessLauncher launcher;
+  private volatile ProcessLauncher launcher;
   private final StorageControl disk;
   private final Consumer<Incarnation> startListener;
   private final Consumer<ProcessConfiguration> exitListener;
@@ -136,6 +137,12 @@ public final class ManagedProcess {
       new WorkerPauseRecorder(incarnation, kind -> recordEvent(kind, Map.of())).startSampling();
     }
     return Optional.of(incarnation);
+  }
+
+  /** Gives {@code plan} to the running incarnation and all later ones. */
+  public synchronized void updatePlan(AttemptPlan plan) {
+    launcher = launcher.withPlan(plan);
+    findRunning().ifPresent(incarnation -> incarnation.updatePlan(plan));
   }
 
   /** Waits for a start that is in progress. */

@@ -28,6 +28,10 @@ public record ProcessLauncher(
     NetworkBackend network,
     OrphanWatchdog watchdog) {
 
+  ProcessLauncher withPlan(AttemptPlan newPlan) {
+    return new ProcessLauncher(newPlan, process, files, options, nodeLauncher, network, watchdog);
+  }
+
   /** Returns the number of the last incarnation that any agent started, or 0. */
   int readLastIncarnation() throws IOException {
     Path file = files.getConfigurationFile();

@@ -33,7 +33,7 @@ public final class AgentGroup {
   /** How long a call waits for an optional agent once the required ones have replied. */
   private static final Duration OPTIONAL_REPLY_TIMEOUT = Duration.ofSeconds(2);
 
-  private final AttemptPlan plan;
+  private final Function<Endpoint, AgentPort> connector;
   private final Timers timers;
   private final Map<Endpoint, AgentPort> agents = new LinkedHashMap<>();
 
@@ -42,11 +42,23 @@ public final class AgentGroup {
    */
   private final Set<AgentPort> silentAgents = new HashSet<>();
 
+  private AttemptPlan plan;
+
   public AgentGroup(AttemptPlan plan, Timers timers, Function<Endpoint, AgentPort> connector) {
     this.plan = plan;
     this.timers = timers;
+    this.connector = connector;
     Stream.concat(plan.getAgents().stream(), plan.formerControllerAgents().stream())
         .forEach(agent -> agents.computeIfAbsent(agent, connector));
+  }
+
+  /** Adopts the ledger nodes of {@code newPlan}, and returns the agents that are new. */
+  List<AgentPort> updatePlan(AttemptPlan newPlan) {
+    plan = newPlan;
+    return newPlan.getAgents().stream()
+        .filter(agent -> !agents.containsKey(agent))
+        .map(agent -> agents.computeIfAbsent(agent, connector))
+        .toList();
   }
 
   public AgentPort getHost(String process) {

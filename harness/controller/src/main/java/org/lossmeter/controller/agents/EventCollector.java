@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -30,6 +29,7 @@ public final class EventCollector {
   private final AgentGroup agents;
   private final Timers timers;
   private final LoadClock clock;
+  private final ControllerLog log;
 
   /** The processes whose events a rule needs: the workers and the built-in manager. */
   private final List<String> reporters;
@@ -84,18 +84,13 @@ public final class EventCollector {
     this.agents = agents;
     this.timers = timers;
     this.clock = clock;
+    this.log = log;
     this.managerLog = new LogSequence<>(log, "manager-events/", ManagerEvents.class);
     this.reporters =
         Stream.concat(
                 agents.listProcesses(Role.WORKER).stream(),
                 agents.listNonLedgerProcesses().stream().filter(MANAGER::equals))
             .toList();
-    for (AgentPort agent : agents.getAll()) {
-      machines.put(
-          agent,
-          new Machine(
-              agent, new MachineClock(agent, agents.getStableName(agent), timers, clock, log)));
-    }
   }
 
   /**
@@ -200,6 +195,10 @@ public final class EventCollector {
   }
 
   private Machine getMachine(AgentPort agent) {
-    return Objects.requireNonNull(machines.get(agent));
+    return machines.computeIfAbsent(
+        agent,
+        absent ->
+            new Machine(
+                agent, new MachineClock(agent, agents.getStableName(agent), timers, clock, log)));
   }
 }

@@ -25,6 +25,8 @@ import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /**
  * Polls every agent, which also keeps it from stopping the attempt, and turns the replies into
@@ -45,6 +47,7 @@ public final class ProcessWatch {
   private final AgentContacts contacts;
   private final ControllerMoves moves;
   private final LogSequence<Checkpoint> checkpointLog;
+  private Runnable periodicListener = () -> {};
 
   /** The counters of a process at the last poll that its agent answered. */
   record Sample(long millis, Map<UnplannedFault.Kind, Long> counts) {
@@ -74,11 +77,26 @@ public final class ProcessWatch {
 
   /** Calls {@code listener} after each periodic poll of an agent. */
   public void startPolling(Consumer<ProcessReport> listener) {
-    Runnable pollListener = () -> listener.accept(getReport());
-    for (AgentPort agent : agents.getAll()) {
-      timers.repeatInBackground(
-          POLL_INTERVAL, () -> awaitReplyOrLoss(agent, pollListener).thenApply(unused -> false));
+    periodicListener = () -> listener.accept(getReport());
+    agents.getAll().forEach(this::startPollingAgent);
+  }
+
+  /** Follows the ledger nodes to their machines in {@code newPlan}. */
+  public void updatePlan(AttemptPlan newPlan) {
+    for (ProcessPlan node : newPlan.getProcesses(Role.LEDGER)) {
+      statuses.computeIfPresent(
+          node.name(), (name, status) -> status.address().equals(node.address()) ? status : null);
     }
+    agents.updatePlan(newPlan).forEach(this::startPollingAgent);
+  }
+
+  /** The polls end when {@code agent} no longer hosts a process. */
+  private void startPollingAgent(AgentPort agent) {
+    timers.repeatInBackground(
+        POLL_INTERVAL,
+        () ->
+            awaitReplyOrLoss(agent, periodicListener)
+                .thenApply(unused -> !agents.getAll().contains(agent)));
   }
 
   /** Adopts the checkpoints of earlier controllers. Call it once the load's clock runs. */
@@ -200,7 +218,9 @@ public final class ProcessWatch {
               List<String> hosted = agents.listHostedProcesses(agent);
               hosted.forEach(statuses::remove);
               for (ProcessStatus status : reply.map(AttemptStatus::processes).orElse(List.of())) {
-                statuses.put(status.name(), status);
+                if (status.role() != Role.LEDGER || hosted.contains(status.name())) {
+                  statuses.put(status.name(), status);
+                }
               }
               if (recording) {
                 hosted.forEach(process -> recordPoll(process, millis));

@@ -4,11 +4,9 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
@@ -46,13 +44,10 @@ public final class ProcessPorts {
     Credentials credentials =
         Credentials.load(
             Optional.ofNullable(configuration.credentialsDirectory()).map(Path::of).orElse(null));
-    Map<Endpoint, AgentClient> clients =
-        Stream.concat(plan.getAgents().stream(), plan.formerControllerAgents().stream())
-            .distinct()
-            .collect(
-                Collectors.toMap(
-                    agent -> agent, agent -> new AgentClient(agent, credentials, group)));
-    Function<Endpoint, AgentClient> agents = agent -> Objects.requireNonNull(clients.get(agent));
+    Map<Endpoint, AgentClient> clients = new ConcurrentHashMap<>();
+    Function<Endpoint, AgentClient> agents =
+        agent ->
+            clients.computeIfAbsent(agent, absent -> new AgentClient(agent, credentials, group));
     AdapterContext adapterContext = AdapterContext.of(context);
     ClusterObserver observer =
         Adapters.find(plan.settings().database().type()).createClusterObserver(adapterContext);
@@ -81,7 +76,7 @@ public final class ProcessPorts {
         thread.confineReplies(
             RecordingPort.class,
             new StoredRecording(
-                plan,
+                context::getPlan,
                 agents,
                 ledger,
                 new RowStream(plan, dialer, group.next(), controllerId),

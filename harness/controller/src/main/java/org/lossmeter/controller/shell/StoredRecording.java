@@ -60,7 +60,7 @@ final class StoredRecording implements RecordingPort {
 
   private final AttemptPlan plan;
   private final Function<Endpoint, AgentClient> agents;
-  private final List<AgentClient> ledgerMachines;
+  private final Supplier<AttemptPlan> latestPlan;
   private final LedgerSession ledger;
   private final Path stagingDirectory;
   private final RowStream rowStream;
@@ -75,19 +75,14 @@ final class StoredRecording implements RecordingPort {
       CompletableFuture.failedFuture(new IllegalStateException("readRows was not called"));
 
   StoredRecording(
-      AttemptPlan plan,
+      Supplier<AttemptPlan> latestPlan,
       Function<Endpoint, AgentClient> agents,
       LedgerSession ledger,
       RowStream rowStream,
       Path stagingDirectory) {
-    this.plan = plan;
+    this.plan = latestPlan.get();
+    this.latestPlan = latestPlan;
     this.agents = agents;
-    this.ledgerMachines =
-        plan.getProcesses(Role.LEDGER).stream()
-            .map(node -> node.agent())
-            .distinct()
-            .map(agents)
-            .toList();
     this.ledger = ledger;
     this.rowStream = rowStream;
     this.streamFollower = new StreamFollower(ledger);
@@ -270,7 +265,13 @@ final class StoredRecording implements RecordingPort {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
-      List<CompletableFuture<Void>> replies = ledgerMachines.stream().map(request).toList();
+      List<CompletableFuture<Void>> replies =
+          latestPlan.get().getProcesses(Role.LEDGER).stream()
+              .map(ProcessPlan::agent)
+              .distinct()
+              .map(agents)
+              .map(request)
+              .toList();
       CompletableFuture<Void> all =
           CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
       Polling.waitUntil(

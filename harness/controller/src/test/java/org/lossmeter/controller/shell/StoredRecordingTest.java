@@ -118,7 +118,7 @@ class StoredRecordingTest {
                     .toList());
     StoredRecording recording =
         new StoredRecording(
-            spread,
+            () -> spread,
             agent -> {
               if (agent.host().startsWith("ledger-")) {
                 return null;
@@ -136,7 +136,7 @@ class StoredRecordingTest {
 
   private StoredRecording openRecording(long controllerId) {
     return new StoredRecording(
-        plan,
+        () -> plan,
         agent -> null,
         openSession(controllerId),
         new RowStream(plan, createDialer(), group.next(), controllerId),

@@ -4,8 +4,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,6 +33,7 @@ import org.lossmeter.settings.TrialSettings;
  */
 public final class AttemptAgents {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(3);
   static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
 
@@ -38,12 +42,12 @@ public final class AttemptAgents {
 
   private final Fleet fleet;
   private final String attemptId;
-  private final Collection<Endpoint> agents;
+  private final Set<Endpoint> agents;
 
   public AttemptAgents(Fleet fleet, String attemptId, Collection<Endpoint> agents) {
     this.fleet = fleet;
     this.attemptId = attemptId;
-    this.agents = agents;
+    this.agents = new LinkedHashSet<>(agents);
   }
 
   public Replies<Void> stopAttempt(boolean keepData) {
@@ -78,6 +82,25 @@ public final class AttemptAgents {
                         AttemptPlans.listPortNodes(settings, placement, agent)));
     replies.failures().keySet().forEach(fleet::recordFailure);
     return replies;
+  }
+
+  /** Adds {@code agent} to a running attempt, and returns the address for {@code process}. */
+  Optional<Endpoint> addAgent(Endpoint agent, TrialSettings settings, String process) {
+    // An agent whose reply is late has the attempt nevertheless.
+    agents.add(agent);
+    List<String> portNodes =
+        List.of(Objects.requireNonNull(settings.indexProcesses().get(process)).node());
+    Replies<List<Endpoint>> replies =
+        callApi(
+            List.of(agent),
+            JOIN_TIMEOUT,
+            api -> api.prepareAttempt(fleet.getGeneration(), attemptId, settings, portNodes));
+    return recordErrors(replies).values().values().stream().flatMap(List::stream).findFirst();
+  }
+
+  /** Includes the agents whose ledger node was replaced. */
+  Set<Endpoint> getAgents() {
+    return Set.copyOf(agents);
   }
 
   Replies<List<Endpoint>> listClusterNodes(TrialSettings settings) {

@@ -19,10 +19,11 @@ import org.lossmeter.recording.Invalidity;
 import org.lossmeter.rpc.RpcException;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
 
 /**
  * Polls a running attempt's agents until it ends. Forwards operators' confirmations, and moves the
- * controller if its machine is lost. Confined to the attempt's thread.
+ * controller or replaces a ledger node if its machine is lost. Confined to the attempt's thread.
  */
 final class AttemptMonitor {
 
@@ -36,6 +37,7 @@ final class AttemptMonitor {
   private final Set<Endpoint> agentsWithOldPlan = new HashSet<>();
   private final Set<String> reportedProcesses = new HashSet<>();
   private final AttemptSupervisor supervisor;
+  private final LedgerReplacer ledgerReplacer;
   private long changeCount;
   private boolean stopRequested;
 
@@ -58,7 +60,8 @@ final class AttemptMonitor {
     this.directory = directory;
     this.supervisor = new AttemptSupervisor(plan);
 
-    if (plan.controllerGeneration() > 0) {
+    this.ledgerReplacer = new LedgerReplacer(context, agents, supervisor, directory);
+    if (plan.computeRevision() > 0) {
       agentsWithOldPlan.addAll(plan.getAgents());
     }
   }
@@ -92,7 +95,8 @@ final class AttemptMonitor {
       }
       forwardConfirmation();
       superviseController(poll, elapsed);
-      distributePlan(poll.listActiveAgents());
+      superviseLedger(poll, elapsed);
+      distributePlan(poll);
       if (context.cancellation().isCancelled() && !requestStop(poll)) {
         return poll.confirmMajority(
             InvalidityRules.describeInterruption(context.cancellation().getCause()));
@@ -141,6 +145,15 @@ final class AttemptMonitor {
               }
             });
     return new AttemptPoll(supervisor.getPlan(), state.getPhase(), replies.values(), lostAgents);
+  }
+
+  AttemptPlan getPlan() {
+    return supervisor.getPlan();
+  }
+
+  /** Frees the resources of the ledger nodes that this monitor has placed. */
+  void releaseMachines() {
+    ledgerReplacer.releaseMachines();
   }
 
   boolean hasControllerMoved() {
@@ -216,12 +229,25 @@ final class AttemptMonitor {
     }
   }
 
+  private void superviseLedger(AttemptPoll poll, Duration elapsed) throws IOException {
+    Optional<ProcessPlan> replaced = ledgerReplacer.replaceLostNode(poll, elapsed);
+    if (replaced.isPresent()) {
+      state.removeStatus(replaced.get().agent());
+      agentsWithOldPlan.addAll(agents.getAgents());
+    }
+  }
+
   private Endpoint getControllerAgent() {
     return AttemptPlans.getControllerAgent(supervisor.getPlan());
   }
 
-  private void distributePlan(List<Endpoint> activeAgents) {
-    List<Endpoint> recipients = activeAgents.stream().filter(agentsWithOldPlan::contains).toList();
+  private void distributePlan(AttemptPoll poll) {
+    AttemptPoll current =
+        new AttemptPoll(supervisor.getPlan(), poll.phase(), poll.statuses(), poll.lostAgents());
+    List<Endpoint> recipients =
+        agentsWithOldPlan.stream()
+            .filter(agent -> current.mayReceivePlan(agent, agentsWithOldPlan))
+            .toList();
     agentsWithOldPlan.removeAll(
         agents.sendPlan(recipients, supervisor.getPlan()).values().keySet());
   }

@@ -12,7 +12,6 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
-import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -76,20 +75,51 @@ public record AttemptPoll(
 
   /** Records with the coordinator's own reason {@code end} whether most ledger nodes still run. */
   Invalidity confirmMajority(Invalidity end) {
-    long runningCount =
-        statuses.values().stream()
-            .filter(AttemptStatus::active)
-            .flatMap(status -> status.processes().stream())
-            .filter(process -> process.role() == Role.LEDGER)
-            .filter(node -> node.running() && node.ready() && node.stoppedMillis() == 0)
-            .map(ProcessStatus::name)
-            .distinct()
-            .count();
-    return end.cause() != null
-            && hasFaultBegun()
-            && 2 * runningCount > plan.settings().ledger().nodes()
+    return end.cause() != null && hasFaultBegun() && hasLedgerMajority()
         ? end.withMajorityConfirmed(true)
         : end;
+  }
+
+  /** A replacement counts once it has caught up. */
+  boolean hasLedgerMajority() {
+    List<ProcessPlan> nodes = plan.getProcesses(Role.LEDGER);
+    return 2 * nodes.stream().filter(this::isReady).count() > nodes.size();
+  }
+
+  /**
+   * Returns whether {@code agent} may get the plan. One that would start a replacement must wait
+   * until a majority of the ledger's machines has stored the plan, because those then refuse any
+   * other process with the same start number.
+   *
+   * @param outdatedAgents the agents that have not confirmed the current plan
+   */
+  boolean mayReceivePlan(Endpoint agent, Set<Endpoint> outdatedAgents) {
+    AttemptStatus status = statuses.get(agent);
+    if (status == null || !status.active()) {
+      return false;
+    }
+    List<ProcessPlan> nodes = plan.getProcesses(Role.LEDGER);
+    boolean startsReplacement =
+        status.processes().isEmpty()
+            && nodes.stream()
+                .anyMatch(
+                    node -> node.agent().equals(agent) && plan.countReplacements(node.name()) > 0);
+    return !startsReplacement
+        || 2 * nodes.stream().filter(node -> !outdatedAgents.contains(node.agent())).count()
+            > nodes.size();
+  }
+
+  private boolean isReady(ProcessPlan process) {
+    AttemptStatus status = statuses.get(process.agent());
+    return status != null
+        && status.active()
+        && status.processes().stream()
+            .anyMatch(
+                found ->
+                    found.name().equals(process.name())
+                        && found.running()
+                        && found.ready()
+                        && found.stoppedMillis() == 0);
   }
 
   /** Returns a failure after which the attempt cannot reach a result. */

@@ -58,11 +58,12 @@ public final class AttemptRunner {
 
   private final AttemptContext context;
   private final Path directory;
-  private final AttemptInfo info;
+
   private final Placement placement;
   private final AttemptAgents agents;
   private final AttemptState state;
   private final AttemptDirectory files;
+  private AttemptInfo info;
   private @Nullable AttemptMonitor monitor;
   private @Nullable TrialMetrics metrics;
   private Map<Endpoint, Map<String, Long>> diskUsage = Map.of();
@@ -153,6 +154,7 @@ public final class AttemptRunner {
     }
     if (monitor != null) {
       monitor.pollStatuses();
+      monitor.releaseMachines();
     }
   }
 
@@ -268,7 +270,11 @@ public final class AttemptRunner {
       writeSecret(CERTIFICATE_FILE_NAME, certificate.certificate() + certificate.privateKey());
     }
     monitor = new AttemptMonitor(context, agents, state, directory, plan);
-    return collectResult(monitor.awaitEnd(stopped, listener));
+    Invalidity end = monitor.awaitEnd(stopped, listener);
+    if (!monitor.getPlan().formerLedgerNodes().isEmpty()) {
+      info = AttemptInfo.of(monitor.getPlan());
+    }
+    return collectResult(end);
   }
 
   private TrialResult collectResult(Invalidity invalidity)

@@ -66,6 +66,13 @@ final class AttemptState {
     }
   }
 
+  /**
+   * Leaves the processes of a lost {@code agent} out of {@code processes.json} until it replies.
+   */
+  void removeStatus(Endpoint agent) {
+    statuses.remove(agent);
+  }
+
   @Nullable AttemptProgress getProgress() {
     return progress;
   }

@@ -1,16 +1,21 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /**
  * Decides from successive polls when an attempt ends, and where its controller runs. Performs no
@@ -18,10 +23,15 @@ import org.lossmeter.settings.AttemptPlan;
  */
 public final class AttemptSupervisor {
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Replacing a node that was only slow is safe, whereas a second loss before that is fatal. */
+  private static final Duration LEDGER_NODE_TIMEOUT = Duration.ofSeconds(4);
+
   private static final Duration OWNER_TIMEOUT = Duration.ofMinutes(4);
 
   private final AttemptDeadline deadline;
   private final RecentFaults recentFaults = new RecentFaults();
+  private final Map<Endpoint, Duration> missingSinceByAgent = new HashMap<>();
   private AttemptPlan plan;
   private @Nullable Duration controllerMissingSince;
 
@@ -30,7 +40,7 @@ public final class AttemptSupervisor {
     this.deadline = new AttemptDeadline(plan.settings());
   }
 
-  /** Returns the plan with the controller's current agent. */
+  /** Returns the plan with the current agents of the controller and the ledger nodes. */
   public AttemptPlan getPlan() {
     return plan;
   }
@@ -87,7 +97,8 @@ public final class AttemptSupervisor {
    */
   public boolean moveLostController(AttemptPoll poll, Duration elapsed) {
     Endpoint oldAgent = AttemptPlans.getControllerAgent(plan);
-    List<Endpoint> activeAgents = poll.listActiveAgents();
+    List<Endpoint> activeAgents =
+        poll.listActiveAgents().stream().filter(agent -> !hasOnlyFormerLedgerNodes(agent)).toList();
     if (activeAgents.isEmpty() || activeAgents.contains(oldAgent)) {
       controllerMissingSince = null;
     } else if (controllerMissingSince == null) {
@@ -103,6 +114,39 @@ public final class AttemptSupervisor {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns a ledger node whose machine is lost, if a replacement can catch up and is of use. Call
+   * it for every poll.
+   */
+  Optional<ProcessPlan> findLostLedgerNode(AttemptPoll poll, Duration elapsed) {
+    List<Endpoint> activeAgents = poll.listActiveAgents();
+    plan.getAgents().forEach(agent -> missingSinceByAgent.putIfAbsent(agent, elapsed));
+    missingSinceByAgent.keySet().removeAll(activeAgents);
+    // A later replacement could miss the recording, which goes to a majority of the machines.
+    if (poll.phase() != Phase.LOAD
+        || !poll.hasLedgerMajority()
+        || !activeAgents.contains(AttemptPlans.getControllerAgent(plan))) {
+      return Optional.empty();
+    }
+    return plan.getProcesses(Role.LEDGER).stream()
+        .filter(
+            node ->
+                elapsed
+                        .minus(missingSinceByAgent.getOrDefault(node.agent(), elapsed))
+                        .compareTo(LEDGER_NODE_TIMEOUT)
+                    >= 0)
+        .findFirst();
+  }
+
+  void replaceLedgerNode(String name, Endpoint agent, Endpoint address) {
+    plan = plan.replaceLedgerNode(name, agent, address);
+  }
+
+  private boolean hasOnlyFormerLedgerNodes(Endpoint agent) {
+    return !plan.getAgents().contains(agent)
+        && plan.formerLedgerNodes().stream().anyMatch(node -> node.agent().equals(agent));
   }
 
   boolean isControllerMissing() {

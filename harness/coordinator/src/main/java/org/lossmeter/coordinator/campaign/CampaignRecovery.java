@@ -139,11 +139,20 @@ final class CampaignRecovery {
   boolean adoptLateAttempts() throws IOException {
     manifests.reloadFindings();
     Map<Endpoint, List<AttemptListing>> listings = fetchListings();
-    Set<AttemptKey> unfinished =
-        adoptUncollected(selectOwnAttempts(StoredAttempt.mergeListings(listings)));
+    Map<AttemptKey, StoredAttempt> stored =
+        selectOwnAttempts(StoredAttempt.mergeListings(listings));
+    Set<AttemptKey> unfinished = adoptUncollected(stored);
     if (running.countAttempts() > 0) {
       return true;
     }
+    // A rebuilt directory may name ledger machines that have been replaced since.
+    stored.forEach(
+        (key, attempt) -> {
+          if (!attempt.plan().formerLedgerNodes().isEmpty()
+              && !AttemptInfo.of(attempt.plan()).hasLedgerMajorityIn(listings.keySet())) {
+            unfinished.add(key);
+          }
+        });
     unobserved.removeCollected(listings.keySet(), unfinished);
     return false;
   }

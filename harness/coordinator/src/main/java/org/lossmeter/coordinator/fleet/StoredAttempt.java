@@ -21,7 +21,7 @@ import org.lossmeter.settings.AttemptPlan;
 /**
  * What the reachable agents together know about one attempt.
  *
- * @param plan the plan with the highest controller generation
+ * @param plan the plan with the highest revision
  * @param active whether it still runs on any of {@code agents}
  * @param abort why the controller of {@code plan} or a coordinator ended it
  */
@@ -111,7 +111,7 @@ public record StoredAttempt(
                 .thenComparing(copy -> copy.abort != null)
                 .thenComparing(copy -> copy.abort != null && copy.abort.cause() == null));
     return new StoredAttempt(
-        latest.plan,
+        other.plan.computeRevision() > plan.computeRevision() ? other.plan : plan,
         Stream.concat(agents.stream(), other.agents.stream()).toList(),
         active || other.active,
         committedDigest != null ? committedDigest : other.committedDigest,

@@ -210,7 +210,7 @@ class AttemptPollTest {
     return new AttemptStatus(true, null, List.of(), null, Set.of(), 0, 0, faultBegan, failures, 0);
   }
 
-  private static AttemptPlan createPlan(String... overrides) {
+  static AttemptPlan createPlan(String... overrides) {
     AttemptPlan loopback =
         LoopbackPlans.createPlan(SettingsLoader.load(null, List.of(overrides), 2));
     List<ProcessPlan> processes =

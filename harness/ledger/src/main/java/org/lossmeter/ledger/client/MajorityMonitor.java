@@ -68,6 +68,7 @@ final class MajorityMonitor {
         switch (status.state()) {
           case STARTING -> Condition.STARTING;
           case RECOVERING -> Condition.RECOVERING;
+          case REPLACED -> Condition.DOWN;
           case IN_SERVICE -> inContact ? Condition.HEALTHY : Condition.OUT_OF_CONTACT;
         });
   }

@@ -16,6 +16,7 @@ import org.lossmeter.ledger.log.LogExecutors;
 import org.lossmeter.ledger.log.LogFormat;
 import org.lossmeter.ledger.node.LedgerNode;
 import org.lossmeter.ledger.node.NodeIdentity;
+import org.lossmeter.ledger.protocol.Epoch;
 import org.lossmeter.ledger.protocol.Limits;
 import org.lossmeter.ledger.protocol.Message;
 import org.lossmeter.ledger.protocol.NodeState;
@@ -49,7 +50,8 @@ public final class LedgerServer implements AutoCloseable {
         new NodeIdentity(
             plan.attemptId(),
             plan.getProcess(context.getName()).number() - 1,
-            configuration.incarnation());
+            Epoch.computeIncarnation(
+                plan.countReplacements(context.getName()), configuration.incarnation()));
     SocketNetwork network = new SocketNetwork(plan, context.getDialer(), loop);
     file = storage.openFile(LogFormat.FILE_NAME);
     node =

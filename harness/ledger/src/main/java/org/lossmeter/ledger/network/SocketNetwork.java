@@ -104,11 +104,12 @@ public final class SocketNetwork implements Network {
             TimeUnit.NANOSECONDS);
   }
 
-  /** The connection to one node, replaced at the next tick after it closes. */
+  /** The connection to one node, reopened at the next tick after it closes or the node moves. */
   private final class Link extends ChannelInitializer<Channel> {
     private final String nodeName;
     private final int nodeIndex;
     private final Participant participant;
+    private int replacementCount;
     private @Nullable ChannelFuture connectResult;
     private @Nullable MessageChannel connection;
 
@@ -119,6 +120,12 @@ public final class SocketNetwork implements Network {
     }
 
     void ensureConnected() {
+      int currentCount = dialer.getPlan().countReplacements(nodeName);
+      if (currentCount != replacementCount) {
+        replacementCount = currentCount;
+        close();
+        connectResult = null;
+      }
       if (connectResult == null || (connectResult.isDone() && !connectResult.channel().isOpen())) {
         connectResult = dialer.connect(nodeName, loop, this);
         // Deferred, so that the handshake is the connection's first frame.

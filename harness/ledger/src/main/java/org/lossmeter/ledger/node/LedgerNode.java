@@ -33,10 +33,13 @@ import org.lossmeter.storage.StorageFile;
  *
  * <p>A restarted node reuses only the entries on its disk, which are immutable and checksummed. The
  * disk may be old, so the fence, the promise, the accepted proposals and the contact evidence
- * always come from its peers.
+ * always come from its peers. So do those of a replacement on another machine, whose predecessor
+ * may still run. That one stops for good once it hears of the replacement's epoch, in which its
+ * votes would count as the replacement's.
  */
 public final class LedgerNode implements Participant {
   private final Membership membership;
+  private final NodeIdentity identity;
   private final Network network;
   private final LedgerLog log;
   private final Acceptor acceptor;
@@ -58,6 +61,7 @@ public final class LedgerNode implements Participant {
       Network network)
       throws IOException {
     this.membership = membership;
+    this.identity = identity;
     this.network = network;
     state = identity.incarnation() == 1 ? NodeState.STARTING : NodeState.RECOVERING;
     epoch =
@@ -76,6 +80,9 @@ public final class LedgerNode implements Participant {
 
   /** Handles a request of a writer, peer or controller. {@link #flush} must follow. */
   public void handleRequest(Connection sender, Message request, long nowNanos) {
+    if (state == NodeState.REPLACED) {
+      return;
+    }
     if (request instanceof Append append) {
       handleAppend(sender, append);
     } else if (request instanceof StatusRequest statusRequest) {
@@ -84,7 +91,7 @@ public final class LedgerNode implements Participant {
       handleFetch(sender, fetch);
     } else if (request instanceof Accept accept && state == NodeState.IN_SERVICE) {
       Accepted reply = new Accepted(epoch, accept.proposal().getKey());
-      acceptor.acceptProposal(accept.proposal(), () -> sender.send(reply));
+      acceptor.acceptProposal(accept.proposal(), () -> sendInService(sender, reply));
     }
   }
 
@@ -93,7 +100,9 @@ public final class LedgerNode implements Participant {
    * they share an fsync, and after each task of the protocol executor.
    */
   public void flush(long nowNanos) {
-    fetcher.sendFetches(nowNanos);
+    if (state != NodeState.REPLACED) {
+      fetcher.sendFetches(nowNanos);
+    }
     log.flush();
   }
 
@@ -104,6 +113,9 @@ public final class LedgerNode implements Participant {
 
   @Override
   public void handleTick(long nowNanos) {
+    if (state == NodeState.REPLACED) {
+      return;
+    }
     network.broadcast(createHeartbeat(nowNanos));
     fetcher.expireFetches(nowNanos);
     recordGap(nowNanos);
@@ -113,11 +125,16 @@ public final class LedgerNode implements Participant {
 
   @Override
   public void handleConnect(int nodeIndex, long nowNanos) {
-    network.send(nodeIndex, createHeartbeat(nowNanos));
+    if (state != NodeState.REPLACED) {
+      network.send(nodeIndex, createHeartbeat(nowNanos));
+    }
   }
 
   @Override
   public void handleReply(int nodeIndex, Message reply, long nowNanos) {
+    if (state == NodeState.REPLACED) {
+      return;
+    }
     if (reply instanceof Status status) {
       handleStatus(nodeIndex, status, nowNanos);
     } else if (reply instanceof Entries entries) {
@@ -143,6 +160,12 @@ public final class LedgerNode implements Participant {
     sendVote(append.stream());
   }
 
+  private void sendInService(Connection receiver, Message reply) {
+    if (state == NodeState.IN_SERVICE) {
+      receiver.send(reply);
+    }
+  }
+
   private void sendVote(String stream) {
     Connection writer = writers.get(stream);
     if (writer != null && state == NodeState.IN_SERVICE && !fenced) {
@@ -161,8 +184,8 @@ public final class LedgerNode implements Participant {
   }
 
   private void handleStatusRequest(Connection sender, StatusRequest request, long nowNanos) {
-    if (request.epoch() != null) {
-      mergeEpoch(request.epoch());
+    if (request.epoch() != null && !mergeEpoch(request.epoch())) {
+      return;
     }
     acceptor.raisePromise(request.controllerId());
     mergeFence(request.fence());
@@ -179,7 +202,9 @@ public final class LedgerNode implements Participant {
   }
 
   private void handleStatus(int peerIndex, Status status, long nowNanos) {
-    mergeEpoch(status.epoch());
+    if (!mergeEpoch(status.epoch())) {
+      return;
+    }
     mergeFence(status.fenced());
     acceptor.mergeStatus(status);
     contact.mergeEvidence(status, nowNanos);
@@ -206,12 +231,19 @@ public final class LedgerNode implements Participant {
     writers.keySet().forEach(this::sendVote);
   }
 
-  private void mergeEpoch(Epoch other) {
+  /** Returns false if {@code other} shows that this node was replaced. */
+  private boolean mergeEpoch(Epoch other) {
+    if (other.incarnations().get(identity.nodeIndex()) > identity.incarnation()) {
+      state = NodeState.REPLACED;
+      log.appendNote("replaced in epoch " + other.incarnations());
+      return false;
+    }
     Epoch merged = epoch.merge(other);
     if (!merged.equals(epoch)) {
       epoch = merged;
       log.appendNote("entered epoch " + epoch.incarnations());
     }
+    return true;
   }
 
   private void mergeFence(boolean fence) {

@@ -3,6 +3,7 @@ package org.lossmeter.ledger.node;
 /**
  * Identifies one ledger process.
  *
- * @param incarnation counts the node's starts from 1; it must come from outside the node's disk
+ * @param incarnation rises with each start of the node, on any machine, from 1; it must come from
+ *     outside the node's disk
  */
 public record NodeIdentity(String attemptId, int nodeIndex, int incarnation) {}

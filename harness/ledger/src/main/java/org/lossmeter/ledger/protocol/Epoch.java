@@ -3,6 +3,7 @@ package org.lossmeter.ledger.protocol;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The highest known incarnation of each ledger node. A restart raises the epoch, which voids every
@@ -10,8 +11,21 @@ import java.util.List;
  * equal.
  */
 public record Epoch(List<Integer> incarnations) {
+  /** The incarnations on one machine. A node is restarted at most once a second. */
+  private static final int INCARNATIONS_PER_MACHINE = 1 << 22;
+
   public Epoch {
     incarnations = List.copyOf(incarnations);
+  }
+
+  /**
+   * Returns the incarnation of a node's start number {@code startCount} on the machine that it has
+   * after {@code replacementCount} replacements. It exceeds every one on an earlier machine, whose
+   * agent may still be restarting the node.
+   */
+  public static int computeIncarnation(int replacementCount, int startCount) {
+    Objects.checkIndex(startCount, INCARNATIONS_PER_MACHINE);
+    return Math.multiplyExact(replacementCount, INCARNATIONS_PER_MACHINE) + startCount;
   }
 
   /** Returns what the node at {@code nodeIndex} knows when it starts as {@code incarnation}. */
@@ -33,8 +47,15 @@ public record Epoch(List<Integer> incarnations) {
     return new Epoch(merged);
   }
 
-  /** Returns 1 plus the number of node restarts, for display. */
+  /** Returns 1 plus the replacements and the restarts on the current machines, for display. */
   public long computeNumber() {
-    return 1 + incarnations.stream().mapToLong(incarnation -> incarnation - 1L).sum();
+    return 1
+        + incarnations.stream()
+            .mapToLong(
+                incarnation ->
+                    incarnation / INCARNATIONS_PER_MACHINE
+                        + incarnation % INCARNATIONS_PER_MACHINE
+                        - 1L)
+            .sum();
   }
 }

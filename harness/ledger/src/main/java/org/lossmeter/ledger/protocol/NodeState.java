@@ -6,5 +6,7 @@ public enum NodeState {
   STARTING,
   /** A later incarnation that has not caught up yet. */
   RECOVERING,
-  IN_SERVICE
+  IN_SERVICE,
+  /** A node that has heard of a later incarnation of itself. It never sends a message again. */
+  REPLACED
 }

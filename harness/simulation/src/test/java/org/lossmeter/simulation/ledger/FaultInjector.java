@@ -8,6 +8,8 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /** Draws the faults of ledger nodes and links. */
 final class FaultInjector {
+  private static final int MAX_REPLACEMENT_COUNT = 8;
+
   private final Simulator simulator;
   private final RandomStream random;
   private final LedgerNetwork network;
@@ -17,6 +19,7 @@ final class FaultInjector {
   private final double crashProbability;
   private final int maxFaultMillis;
   private final long[] impairedUntilNanos;
+  private int replacementCount;
 
   FaultInjector(
       Simulator simulator,
@@ -53,20 +56,49 @@ final class FaultInjector {
       return;
     }
     SimulatedNode node = random.drawElement(nodes);
-    long impairedCount = nodes.stream().filter(other -> other == node || isImpaired(other)).count();
-    if (minorityOnly && 2 * impairedCount > nodes.size()) {
+    if (!mayImpair(node)) {
       return;
     }
     long durationNanos = random.drawNanos(maxFaultMillis);
-    impairedUntilNanos[node.getIndex()] =
-        Math.max(impairedUntilNanos[node.getIndex()], simulator.getNowNanos() + durationNanos);
+    markImpaired(node, durationNanos);
     if (random.drawBoolean(crashProbability)) {
       node.crash(durationNanos);
     } else if (random.drawBoolean(0.5)) {
       node.pause(durationNanos);
     } else {
-      blockLinks(node.getIndex(), 0.7, durationNanos);
+      blockLinks(node.getHost(), 0.7, durationNanos);
     }
+  }
+
+  /**
+   * Moves a node to an empty machine. The former one is dead, paused, cut off from some peers, or
+   * even healthy, and each of those returns while some participants still dial it.
+   */
+  void replaceNode() {
+    SimulatedNode former = random.drawElement(nodes);
+    if (!mayImpair(former)
+        || replacementCount == MAX_REPLACEMENT_COUNT
+        || !nodes.stream().allMatch(SimulatedNode::hasStarted)) {
+      return;
+    }
+    long durationNanos = random.drawNanos(maxFaultMillis);
+    switch (random.nextInt(4)) {
+      case 0 -> former.crash(durationNanos);
+      case 1 -> former.pause(durationNanos);
+      case 2 -> blockLinks(former.getHost(), 0.7, durationNanos);
+      default -> {}
+    }
+    SimulatedNode successor =
+        former.createSuccessor(LedgerNetwork.FIRST_SPARE_HOST + replacementCount++);
+    nodes.set(former.getIndex(), successor);
+    int maxPlanDelayMillis = random.drawElement(List.of(20, 1_000, 4_000));
+    markImpaired(successor, maxPlanDelayMillis * Simulator.MILLISECOND);
+    network.announceReplacement(successor, () -> random.drawNanos(maxPlanDelayMillis));
+    simulator.scheduleTask(random.drawNanos(300), successor::start);
+  }
+
+  int getReplacementCount() {
+    return replacementCount;
   }
 
   /** Disk faults may hit any number of nodes: they delay commits, and never invalidate. */
@@ -86,8 +118,9 @@ final class FaultInjector {
     for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
       if (random.drawBoolean(probability)) {
         int direction = random.nextInt(4);
-        network.blockLink(host, nodeIndex, direction == 0 ? 0 : durationNanos);
-        network.blockLink(nodeIndex, host, direction == 1 ? 0 : durationNanos);
+        int nodeHost = nodes.get(nodeIndex).getHost();
+        network.blockLink(host, nodeHost, direction == 0 ? 0 : durationNanos);
+        network.blockLink(nodeHost, host, direction == 1 ? 0 : durationNanos);
       }
     }
   }
@@ -102,6 +135,16 @@ final class FaultInjector {
       majority.forEach(node -> node.pause(durationNanos));
       checker.recordOutage(durationNanos);
     }
+  }
+
+  private boolean mayImpair(SimulatedNode node) {
+    long impairedCount = nodes.stream().filter(other -> other == node || isImpaired(other)).count();
+    return !minorityOnly || 2 * impairedCount <= nodes.size();
+  }
+
+  private void markImpaired(SimulatedNode node, long durationNanos) {
+    impairedUntilNanos[node.getIndex()] =
+        Math.max(impairedUntilNanos[node.getIndex()], simulator.getNowNanos() + durationNanos);
   }
 
   private boolean isImpaired(SimulatedNode node) {

@@ -24,6 +24,9 @@ enum Invariant {
   OUTAGE_PREVENTS_DECISION_AFTER_SEAL,
   /** The seal's longest gap covers each earlier pause of a majority, and is within the timeout. */
   GAPS_ARE_REPORTED,
+  /** No reply of a node's former machine counts in an epoch that has its replacement. */
+  REPLACED_NODE_NEVER_VOTES,
+
   /** Faults of a minority, of writers and of controllers never cause a majority loss. */
   MINORITY_FAULTS_STAY_VALID,
   /** After the faults end, all work completes or the majority is reported lost. */

@@ -18,8 +18,8 @@ final class InvariantChecker {
   private final List<SimulatedWriter> writers;
   private final Map<String, String> decisions = new HashMap<>();
 
-  /** By node and writer: the committed count when the node was last dead. */
-  private final long[][] catchUpCounts;
+  /** By machine and writer: the committed count when the node was last dead there. */
+  private final Map<SimulatedNode, long[]> catchUpCounts = new HashMap<>();
 
   private SealEvidence seal;
   private boolean sealRequested;
@@ -30,7 +30,6 @@ final class InvariantChecker {
   InvariantChecker(List<SimulatedNode> nodes, List<SimulatedWriter> writers) {
     this.nodes = nodes;
     this.writers = writers;
-    catchUpCounts = new long[nodes.size()][writers.size()];
   }
 
   /** Runs after every event. */
@@ -50,7 +49,7 @@ final class InvariantChecker {
     }
     int failedCount = 0;
     for (SimulatedNode node : nodes) {
-      failedCount += isDeadOrBehind(node) ? 1 : 0;
+      failedCount += hasFailedOnEveryMachine(node) ? 1 : 0;
     }
     majorityLostBeforeSeal |= !sealRequested && isMajority(failedCount);
   }
@@ -116,11 +115,20 @@ final class InvariantChecker {
     return !isMajority(lackingCount);
   }
 
+  /** A former machine serves until it hears of its replacement. */
+  private boolean hasFailedOnEveryMachine(SimulatedNode node) {
+    boolean failed = true;
+    for (SimulatedNode machine = node; machine != null; machine = machine.getPredecessor()) {
+      failed &= machine.isReplaced() || isDeadOrBehind(machine);
+    }
+    return failed;
+  }
+
   private boolean isDeadOrBehind(SimulatedNode node) {
     if (!node.hasStarted() || node.isInService()) {
       return false;
     }
-    long[] requiredCounts = catchUpCounts[node.getIndex()];
+    long[] requiredCounts = catchUpCounts.computeIfAbsent(node, absent -> new long[writers.size()]);
     if (!node.isAlive()) {
       Arrays.setAll(requiredCounts, index -> writers.get(index).getCommittedCount());
       return true;

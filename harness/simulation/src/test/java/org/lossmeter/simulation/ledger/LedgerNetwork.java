@@ -2,15 +2,18 @@ package org.lossmeter.simulation.ledger;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.lossmeter.ledger.protocol.Message;
 import org.lossmeter.ledger.protocol.MessageCodec;
 import org.lossmeter.ledger.protocol.Network;
 import org.lossmeter.ledger.protocol.Participant;
+import org.lossmeter.ledger.protocol.Quorum;
 import org.lossmeter.simulation.kernel.IoPath;
 import org.lossmeter.simulation.kernel.RandomStream;
 import org.lossmeter.simulation.kernel.SimulatedNetwork;
@@ -19,16 +22,21 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /**
  * Carries encoded messages between hosts, with loss, duplication, reordering, and one-way links
- * that drop or hold their traffic. Ledger nodes are the hosts below the node count.
+ * that drop or hold their traffic. The first machines of the ledger nodes are the hosts below the
+ * node count.
  */
 final class LedgerNetwork {
-  private static final int MAX_HOSTS = 16;
+  /** The first host of a replacement. The writers and controllers are below it. */
+  static final int FIRST_SPARE_HOST = 16;
+
+  private static final int MAX_HOSTS = 32;
 
   private final Simulator simulator;
   private final RandomStream random;
   private final List<SimulatedNode> nodes;
   private final SimulatedNetwork routes;
   private final long[] refusedUntilNanos = new long[MAX_HOSTS];
+  private final List<HostNetwork> participants = new ArrayList<>();
   private long trafficDigest;
 
   LedgerNetwork(Simulator simulator, List<SimulatedNode> nodes) {
@@ -56,6 +64,16 @@ final class LedgerNetwork {
     refusedUntilNanos[host] = simulator.getNowNanos() + durationNanos;
   }
 
+  /**
+   * Each running participant dials {@code node} after a delay of its own, as a new plan arrives.
+   */
+  void announceReplacement(SimulatedNode node, LongSupplier delayNanos) {
+    for (HostNetwork participant : participants) {
+      participant.process.scheduleTask(
+          delayNanos.getAsLong(), () -> participant.dialNode(node.getIndex()));
+    }
+  }
+
   void stopMessageLoss() {
     routes.setErrorProbability(0);
   }
@@ -63,7 +81,13 @@ final class LedgerNetwork {
   /** Creates a participant in {@code process} on {@code host}, and starts its ticks. */
   <T extends Participant> T attachParticipant(
       int host, SimulatedProcess process, Function<Network, T> factory) {
-    HostNetwork network = new HostNetwork(host, process);
+    return attachParticipant(host, /* ownIndex= */ -1, process, factory);
+  }
+
+  <T extends Participant> T attachParticipant(
+      int host, int ownIndex, SimulatedProcess process, Function<Network, T> factory) {
+    HostNetwork network = new HostNetwork(host, ownIndex, process);
+    participants.add(network);
     T participant = factory.apply(network);
     network.participant = participant;
     process.scheduleRepeatedly(
@@ -99,17 +123,22 @@ final class LedgerNetwork {
 
   private final class HostNetwork implements Network {
     private final int host;
+    private final int ownIndex;
     private final SimulatedProcess process;
+    private final List<SimulatedNode> dialedNodes = new ArrayList<>(nodes);
+
     private Participant participant;
 
-    HostNetwork(int host, SimulatedProcess process) {
+    HostNetwork(int host, int ownIndex, SimulatedProcess process) {
+      this.ownIndex = ownIndex;
       this.host = host;
       this.process = process;
     }
 
     @Override
     public void send(int nodeIndex, Message message) {
-      transmitMessage(host, nodeIndex, message, request -> deliverRequest(nodeIndex, request));
+      SimulatedNode node = dialedNodes.get(nodeIndex);
+      transmitMessage(host, node.getHost(), message, request -> deliverRequest(node, request));
     }
 
     @Override
@@ -118,25 +147,37 @@ final class LedgerNetwork {
     }
 
     private void forEachPeer(IntConsumer action) {
-      IntStream.range(0, nodes.size()).filter(index -> index != host).forEach(action);
+      IntStream.range(0, nodes.size()).filter(index -> index != ownIndex).forEach(action);
     }
 
-    private void deliverRequest(int nodeIndex, Message request) {
-      SimulatedNode node = nodes.get(nodeIndex);
-      if (node.isAlive() && simulator.getNowNanos() >= refusedUntilNanos[host]) {
-        node.handleRequest(reply -> sendReply(nodeIndex, reply), request);
-      } else {
-        transmitMessage(
-            nodeIndex,
-            host,
-            request,
-            unused -> process.runTask(() -> participant.handleRefusal(nodeIndex)));
+    /** The machine of a replaced node gets no plan, and keeps dialing the former members. */
+    private void dialNode(int nodeIndex) {
+      if (ownIndex < 0 || (nodeIndex != ownIndex && nodes.get(ownIndex).getHost() == host)) {
+        dialedNodes.set(nodeIndex, nodes.get(nodeIndex));
+        participant.handleConnect(nodeIndex, process.readClockNanos());
       }
     }
 
-    private void sendReply(int nodeIndex, Message message) {
+    private void deliverRequest(SimulatedNode node, Message request) {
+      if (node.isAlive() && simulator.getNowNanos() >= refusedUntilNanos[host]) {
+        node.handleRequest(reply -> sendReply(node, reply), request);
+      } else {
+        transmitMessage(
+            node.getHost(),
+            host,
+            request,
+            unused -> process.runTask(() -> participant.handleRefusal(node.getIndex())));
+      }
+    }
+
+    private void sendReply(SimulatedNode node, Message message) {
+      int nodeIndex = node.getIndex();
+      if (message instanceof Quorum.Reply vote) {
+        Invariant.REPLACED_NODE_NEVER_VOTES.check(
+            vote.epoch().incarnations().get(nodeIndex) <= node.getIncarnation());
+      }
       transmitMessage(
-          nodeIndex,
+          node.getHost(),
           host,
           message,
           reply ->

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,6 +27,34 @@ class MutationTest {
           436L,
           Mutation.SKIP_RECOVERY_CONFIRMATION,
           1_209L);
+
+  /** Gives {@link SourceMutant} the runs with replacements. */
+  static final class ReplacementRuns {
+    private ReplacementRuns() {}
+
+    static void runSeed(long seed) {
+      Simulation.runSeedWithReplacements(seed);
+    }
+  }
+
+  @Test
+  void detectsAReplacedNodeThatKeepsVoting(@TempDir Path mutantDirectory) throws Exception {
+    assertThat(
+            new SourceMutant(
+                    "harness/ledger",
+                    "ledger.node.LedgerNode",
+                    "get(identity.nodeIndex()) > identity.incarnation()",
+                    "isEmpty()")
+                .findViolation(
+                    ReplacementRuns.class,
+                    LongStream.range(0, MAX_SEED_COUNT),
+                    error -> error.getCause() instanceof AssertionError,
+                    mutantDirectory))
+        .hasValueSatisfying(
+            violation ->
+                assertThat(violation.message())
+                    .contains(Invariant.REPLACED_NODE_NEVER_VOTES.name()));
+  }
 
   @ParameterizedTest
   @EnumSource

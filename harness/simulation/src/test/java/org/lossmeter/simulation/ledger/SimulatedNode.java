@@ -7,6 +7,7 @@ import org.lossmeter.ledger.log.LogExecutors;
 import org.lossmeter.ledger.node.LedgerNode;
 import org.lossmeter.ledger.node.NodeIdentity;
 import org.lossmeter.ledger.protocol.Connection;
+import org.lossmeter.ledger.protocol.Epoch;
 import org.lossmeter.ledger.protocol.Membership;
 import org.lossmeter.ledger.protocol.Message;
 import org.lossmeter.ledger.protocol.Network;
@@ -22,20 +23,37 @@ final class SimulatedNode {
   private final LedgerNetwork network;
   private final Membership membership;
   private final int index;
+  private final int host;
+  private final int replacementCount;
+  private final SimulatedNode predecessor;
   private final SimulatedDisk disk;
   private final int maxDiskDelayMillis;
   private SimulatedProcess process;
   private LedgerNode node;
-  private int incarnation;
+  private SimulatedNode successor;
+  private int startCount;
   private long diskStalledUntilNanos;
 
   SimulatedNode(Simulator simulator, LedgerNetwork network, Membership membership, int index) {
+    this(simulator, network, membership, index, index, null);
+  }
+
+  private SimulatedNode(
+      Simulator simulator,
+      LedgerNetwork network,
+      Membership membership,
+      int index,
+      int host,
+      SimulatedNode predecessor) {
     this.simulator = simulator;
-    random = simulator.getRandom("node " + index);
+    this.host = host;
+    this.predecessor = predecessor;
+    replacementCount = predecessor == null ? 0 : predecessor.replacementCount + 1;
+    random = simulator.getRandom("node " + host);
     this.network = network;
     this.membership = membership;
     this.index = index;
-    disk = new SimulatedDisk(simulator, index);
+    disk = new SimulatedDisk(simulator, host);
     maxDiskDelayMillis = random.drawElement(List.of(2, 30, 300));
   }
 
@@ -43,16 +61,44 @@ final class SimulatedNode {
     return index;
   }
 
+  int getHost() {
+    return host;
+  }
+
+  /** Returns null for a node's first machine. */
+  SimulatedNode getPredecessor() {
+    return predecessor;
+  }
+
+  /** Returns null unless this machine was replaced. */
+  SimulatedNode getSuccessor() {
+    return successor;
+  }
+
+  /** Returns an empty machine for the same node. This one is left as it is, and may run on. */
+  SimulatedNode createSuccessor(int newHost) {
+    successor = new SimulatedNode(simulator, network, membership, index, newHost, this);
+    return successor;
+  }
+
+  int getIncarnation() {
+    return Epoch.computeIncarnation(replacementCount, startCount);
+  }
+
+  boolean isReplaced() {
+    return isAlive() && node.getState() == NodeState.REPLACED;
+  }
+
   SimulatedDisk getDisk() {
     return disk;
   }
 
   boolean hasStarted() {
-    return incarnation > 0;
+    return getIncarnation() > 0;
   }
 
   boolean isAlive() {
-    return hasStarted() && process.isAlive();
+    return startCount > 0 && process.isAlive();
   }
 
   boolean isInService() {
@@ -60,10 +106,10 @@ final class SimulatedNode {
   }
 
   void start() {
-    incarnation++;
+    startCount++;
     process = new SimulatedProcess(simulator);
     disk.failWrites(0);
-    node = network.attachParticipant(index, process, this::createNode);
+    node = network.attachParticipant(host, index, process, this::createNode);
   }
 
   /** Kills the process, damages the disk at random, and restarts after {@code downtimeNanos}. */
@@ -103,7 +149,7 @@ final class SimulatedNode {
             task -> process.scheduleTask(random.drawNanos(maxDiskDelayMillis), task));
     try {
       return new LedgerNode(
-          membership, new NodeIdentity("attempt", index, incarnation), disk, executors, peers);
+          membership, new NodeIdentity("attempt", index, getIncarnation()), disk, executors, peers);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,7 +19,12 @@ public final class Simulation {
   private static final int MAX_CONTROLLERS = 6;
 
   /** The outcome of a run. Equal seeds give equal results. */
-  public record Result(boolean sealed, long eventCount, long committedCount, long trafficDigest) {}
+  public record Result(
+      boolean sealed,
+      long eventCount,
+      long committedCount,
+      long trafficDigest,
+      int replacementCount) {}
 
   private final Simulator simulator;
   private final Membership membership;
@@ -50,8 +55,20 @@ public final class Simulation {
 
   /** Runs {@code seed}. A failure's message names the seed and the violated invariant. */
   public static Result runSeed(long seed) {
+    return runSeed(seed, /* replacesNodes= */ false);
+  }
+
+  /** Like {@link #runSeed}, while nodes also move to other machines. */
+  public static Result runSeedWithReplacements(long seed) {
+    return runSeed(seed, /* replacesNodes= */ true);
+  }
+
+  private static Result runSeed(long seed, boolean replacesNodes) {
     Simulation simulation = new Simulation(seed);
     try {
+      if (replacesNodes) {
+        simulation.repeatAction(List.of(1_500, 6_000), simulation.faults::replaceNode);
+      }
       simulation.runFaultPhase();
       return simulation.runLivenessPhase();
     } catch (AssertionError | RuntimeException e) {
@@ -102,7 +119,8 @@ public final class Simulation {
         completion.isDone(),
         simulator.getEventCount(),
         writers.stream().mapToLong(SimulatedWriter::getCommittedCount).sum(),
-        network.getTrafficDigest());
+        network.getTrafficDigest(),
+        faults.getReplacementCount());
   }
 
   /** Returns whether the writers have drained and every node serves every committed entry. */

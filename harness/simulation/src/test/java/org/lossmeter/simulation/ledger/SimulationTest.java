@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.simulation.kernel.Seeds;
 
 /** Runs {@code -Dledger.seeds} seeds from {@code -Dledger.firstSeed} on. */
 @Tag("extended")
@@ -30,6 +31,22 @@ class SimulationTest {
         results.stream().mapToLong(Simulation.Result::eventCount).sum(),
         results.stream().mapToLong(Simulation.Result::committedCount).sum());
     assertThat(sealedCount).isGreaterThanOrEqualTo(SEED_COUNT / 2);
+  }
+
+  @Test
+  void satisfiesEveryInvariantWhileNodesAreReplaced() {
+    List<Simulation.Result> sealed =
+        new Seeds(FIRST_SEED, SEED_COUNT)
+            .runAll(Simulation::runSeedWithReplacements).stream()
+                .filter(Simulation.Result::sealed)
+                .toList();
+    long replacementCount = sealed.stream().mapToLong(Simulation.Result::replacementCount).sum();
+    System.out.printf(
+        "%d seeds: %d sealed, after %d replacements%n",
+        SEED_COUNT, sealed.size(), replacementCount);
+
+    assertThat((long) sealed.size()).isGreaterThanOrEqualTo(SEED_COUNT / 2);
+    assertThat(replacementCount).isGreaterThanOrEqualTo(SEED_COUNT);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -101,6 +102,14 @@ class LostMachineTest {
                 .awaitExit(0)
                 .readStdout())
         .contains("Profile default: yes");
+    if (restart) {
+      String id = fixture.readCampaignId("out");
+      PathUtils.deleteDirectory(directory.resolve("out"));
+      fixture.startCampaign("out", "--id=" + id).awaitExit(0);
+      assertThat(fixture.readVerifiedResult("out").totals())
+          .as("rebuilt from the agents")
+          .isEqualTo(result.totals());
+    }
   }
 
   private Map<String, String> readRunningAttempts() throws IOException {

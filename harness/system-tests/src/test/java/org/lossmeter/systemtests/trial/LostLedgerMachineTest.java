@@ -2,6 +2,9 @@ package org.lossmeter.systemtests.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,18 +21,18 @@ import org.lossmeter.control.Credentials;
 import org.lossmeter.process.Commands;
 import org.lossmeter.systemtests.LossmeterProcess;
 
-/** Loses an agent that hosts one ledger node, together with that node, before the first round. */
+/** Loses agents that host one ledger node each, together with those nodes. */
 @Tag("extended")
 class LostLedgerMachineTest {
+  /** One for the trial, and three for its ledger. */
   private static final int AGENT_COUNT = 4;
 
   @TempDir Path directory;
   private final List<LossmeterProcess> agents = new ArrayList<>();
 
-  @BeforeEach
-  void startAgents() throws Exception {
+  private void startAgents(int agentCount) throws Exception {
     Credentials.generate(directory.resolve("credentials"));
-    for (int index = 0; index < AGENT_COUNT; index++) {
+    for (int index = 0; index < agentCount; index++) {
       agents.add(
           new LossmeterProcess(
               directory,
@@ -55,6 +58,7 @@ class LostLedgerMachineTest {
   @ParameterizedTest
   @ValueSource(strings = {"KILL", "STOP"})
   void everyPowerCutIsConclusive(String signal) throws Exception {
+    startAgents(AGENT_COUNT);
     try (RunningTrial trial =
         new RunningTrial(
             directory,
@@ -77,12 +81,58 @@ class LostLedgerMachineTest {
                           == 1)
               .findFirst()
               .orElseThrow();
-      String pids = node.parent().orElseThrow().pid() + " " + node.pid();
-      Commands.runCommand(List.of("sh", "-c", "kill -s " + signal + " " + pids), Map.of());
+      signalMachine(node, signal);
 
       assertThat(trial.awaitResult(0).get("rounds"))
           .extracting(round -> round.get("verdict").asText())
           .containsExactly("zero_loss", "zero_loss", "zero_loss");
     }
+  }
+
+  /** The first machine is only paused, and returns after its node was replaced. */
+  @Test
+  void replacementOutlastsTheLossOfASecondMachine() throws Exception {
+    startAgents(AGENT_COUNT + 1);
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory,
+            "--inventory=inventory.yaml",
+            "--credentials=credentials",
+            "placement=compact",
+            "fault.type=kill-9",
+            "fault.count=4",
+            "fault.varied=false",
+            "load.duration=45s",
+            "ledger.quorum_timeout=10s")) {
+      Map<String, ProcessHandle> processes = trial.awaitLoad();
+      ProcessHandle former = processes.get("ledger-1");
+      signalMachine(former, "STOP");
+      trial.process.waitUntil(() -> hasReplacementCaughtUp(trial, former));
+      signalMachine(former, "CONT");
+      signalMachine(processes.get("ledger-2"), "KILL");
+      trial.process.waitUntil(() -> !former.isAlive());
+
+      JsonNode result = trial.awaitResult(0);
+      assertThat(result.get("rounds")).hasSize(4);
+      assertThat(result.at("/trial/seal/epoch").asInt()).isEqualTo(2);
+    }
+  }
+
+  private static boolean hasReplacementCaughtUp(RunningTrial trial, ProcessHandle former)
+      throws IOException {
+    for (JsonNode process : trial.readJson("processes.json").get("processes")) {
+      Path log = Path.of(process.get("data_directory").asText(), "ledger.log");
+      if (process.get("name").asText().equals("ledger-1")
+          && process.get("pid").asLong() != former.pid()
+          && Files.exists(log)) {
+        return Files.readString(log, StandardCharsets.ISO_8859_1).contains("in service in epoch");
+      }
+    }
+    return false;
+  }
+
+  private static void signalMachine(ProcessHandle node, String signal) throws IOException {
+    String pids = node.parent().orElseThrow().pid() + " " + node.pid();
+    Commands.runCommand(List.of("sh", "-c", "kill -s " + signal + " " + pids), Map.of());
   }
 }

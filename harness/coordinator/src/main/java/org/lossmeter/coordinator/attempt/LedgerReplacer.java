@@ -1,0 +1,79 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.coordinator.fleet.Replacement;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+
+/** Gives the lost ledger nodes of one attempt other machines. Confined to the attempt's thread. */
+final class LedgerReplacer {
+  private final AttemptContext context;
+  private final AttemptAgents agents;
+  private final AttemptSupervisor supervisor;
+  private final Path directory;
+  private final List<Runnable> releases = new ArrayList<>();
+  private final Set<ProcessPlan> unreplacedNodes = new HashSet<>();
+
+  LedgerReplacer(
+      AttemptContext context, AttemptAgents agents, AttemptSupervisor supervisor, Path directory) {
+    this.context = context;
+    this.agents = agents;
+    this.supervisor = supervisor;
+    this.directory = directory;
+  }
+
+  /** Returns the node that the supervisor's plan no longer has. No agent has the new plan yet. */
+  Optional<ProcessPlan> replaceLostNode(AttemptPoll poll, Duration elapsed) throws IOException {
+    ProcessPlan lost = supervisor.findLostLedgerNode(poll, elapsed).orElse(null);
+    if (lost == null) {
+      return Optional.empty();
+    }
+    AttemptPlan plan = supervisor.getPlan();
+    Set<Endpoint> usedAgents = new HashSet<>(agents.getAgents());
+    plan.formerLedgerNodes().forEach(node -> usedAgents.add(node.agent()));
+    Replacement replacement =
+        context
+            .fleet()
+            .reserveReplacement(AttemptPlans.recoverPlacement(plan), lost.name(), usedAgents)
+            .orElse(null);
+    if (replacement == null) {
+      if (unreplacedNodes.add(lost)) {
+        context
+            .log()
+            .accept(
+                "Warning: %s on %s is lost, and no machine is free to replace it."
+                    .formatted(lost.name(), lost.agent()));
+      }
+      return Optional.empty();
+    }
+    Endpoint address =
+        agents.addAgent(replacement.agent(), plan.settings(), lost.name()).orElse(null);
+    if (address == null) {
+      replacement.release().run();
+      return Optional.empty();
+    }
+    releases.add(replacement.release());
+    supervisor.replaceLedgerNode(lost.name(), replacement.agent(), address);
+    // A later coordinator looks for the recording on a majority of these machines.
+    AttemptInfo.of(supervisor.getPlan()).writeTo(directory);
+    context
+        .log()
+        .accept(
+            "Replacing %s on %s with a new node on %s."
+                .formatted(lost.name(), lost.agent(), replacement.agent()));
+    return Optional.of(lost);
+  }
+
+  void releaseMachines() {
+    releases.forEach(Runnable::run);
+    releases.clear();
+  }
+}
