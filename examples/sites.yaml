@@ -1,20 +1,17 @@
 # What a remote standby costs in latency, and what losing a site costs without one. See docs/sites.md.
 faults: [site-power-cut]
+repeats: 3 # One round each, because a second one would begin with the primary in the other site
 settings:
-  load: {clients: 50, rate: 400, duration: 10s}
-  fault: {count: 3, varied: false}
-  # Promotes the remote node also if the lost site had the majority, as an operator would.
+  load: {clients: 50, rate: 400, duration: 15s}
+  # Promotes the remote node although the lost site had the majority, as an operator would.
   failover: {require_quorum: false, detection_timeout: 2s}
-  conditions.site_latency: 40ms
+  conditions:
+    sites: {east: [database-1, database-2], west: [database-3]}
+    site_latency: 40ms
 
 profiles:
   # The replica beside the primary confirms each write first.
   local-standby:
-    expect: loss
-    settings:
-      conditions.sites: {east: [database-1, database-2], west: [database-3]}
-
+    settings: {replication.mode: semi-sync}
   remote-standby:
-    settings:
-      conditions.sites: {east: [database-1, database-2], west: [database-3]}
-      replication.mode: sync
+    settings: {replication.mode: sync}

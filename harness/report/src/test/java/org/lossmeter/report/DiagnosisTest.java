@@ -397,6 +397,16 @@ class DiagnosisTest {
   }
 
   @Test
+  void findsLostSiteOnlyIfTheSuccessorIsInAnotherOne() {
+    failOver(13_000, "second");
+    roles.add(RoleObservation.ofRole(13_100, OTHER, NodeRole.UNREACHABLE));
+    String layout = "conditions.sites={east: [" + OLD + ", %s], west: [%s]}";
+
+    assertThat(findMechanisms(layout.formatted(OTHER, NEW))).isEqualTo("lost_site");
+    assertThat(findMechanisms(layout.formatted(NEW, OTHER))).doesNotContain("lost_site");
+  }
+
+  @Test
   void doesNotBlameAsyncForSecondWritablePrimary() {
     failOver(10_000, "first");
     addRole(17_000, OLD, NodeRole.PRIMARY, 1, "second");

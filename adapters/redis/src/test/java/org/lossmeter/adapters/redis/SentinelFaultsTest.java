@@ -134,7 +134,7 @@ class SentinelFaultsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"power-cut", "disk-stall", "disk-full"})
+  @ValueSource(strings = {"disk-stall", "disk-full", "disk-error"})
   void refusesDiskActionOnASentinel(String action) {
     TrialSettings settings =
         SettingsLoader.load(

@@ -19,6 +19,7 @@ public enum LossMechanism implements SnakeCaseLabeled {
   STALE_CANDIDATE("stale replica chosen over a newer one"),
   EMPTIED_REPLICA("replica promoted during a full copy"),
   NO_QUORUM("promotion without a quorum"),
+  LOST_SITE("confirming replica lost with the primary's site"),
   BACKLOG_LOST_AT_RESTART("backlog dropped at a replica's restart"),
   UNSYNCED_REPLICA("replica confirmed before fsync"),
   UNSYNCED_COMMIT("unsynced commits lost in a crash"),

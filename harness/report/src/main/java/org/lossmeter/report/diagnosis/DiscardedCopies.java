@@ -16,7 +16,8 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
 
   /** Returns the causes that the election shows. */
   List<LossCause> listElectionCauses() {
-    return Stream.of(findDiscardedBacklog(), findStaleCandidate(), findMissingQuorum())
+    return Stream.of(
+            findDiscardedBacklog(), findStaleCandidate(), findMissingQuorum(), findLostSite())
         .flatMap(Optional::stream)
         .toList();
   }
@@ -108,12 +109,7 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
 
     return round
         .streamPeers(node)
-        .filter(
-            peer ->
-                round.isUnreachable(peer, successor.millis())
-                    || streamElectionEvents(EventKinds.CANDIDATE_UNREACHABLE, peer)
-                        .findAny()
-                        .isPresent())
+        .filter(this::wasUnreachable)
         .filter(
             peer ->
                 !round.wasBehind(node, peer, successor.millis())
@@ -128,6 +124,39 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
                     "The failover tool promoted a stale replica without asking the one that had the writes.",
                     "Promote only after every node that may hold an acknowledged write has reported its position. Writes stay down until then.",
                     listQuorumOverrides(round)));
+  }
+
+  private Optional<LossCause> findLostSite() {
+    Optional<String> site = round.findSite(node);
+    if (site.equals(round.findSite(successor.node()))
+        || !round.readSetting("replication.mode").equals("semi-sync")) {
+      return Optional.empty();
+    }
+    return round
+        .streamPeers(node)
+        .filter(peer -> site.equals(round.findSite(peer)))
+        .filter(
+            peer ->
+                wasUnreachable(peer)
+                    || round
+                        .streamLinkSteps(peer, successor.node(), successor.millis())
+                        .findAny()
+                        .isPresent())
+        .findFirst()
+        .map(
+            peer ->
+                new LossCause(
+                    LossMechanism.LOST_SITE,
+                    "%s and its replica %s were in the site %s, and %s was promoted in another one."
+                        .formatted(node, peer, site.orElseThrow(), successor.node()),
+                    "The replica beside the primary confirmed the writes before they reached the other site.",
+                    "Make commits wait for a replica in another site, which adds a round trip to each. Otherwise, promote no node until the lost site has returned.",
+                    listQuorumOverrides(round)));
+  }
+
+  private boolean wasUnreachable(String peer) {
+    return round.isUnreachable(peer, successor.millis())
+        || streamElectionEvents(EventKinds.CANDIDATE_UNREACHABLE, peer).findAny().isPresent();
   }
 
   private Optional<LossCause> findUnsyncedReplica(String replica) {

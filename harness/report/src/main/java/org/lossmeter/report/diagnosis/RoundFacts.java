@@ -248,6 +248,16 @@ public record RoundFacts(
   }
 
   /** Returns the text of the recorded setting with the dotted {@code key}; empty if it is unset. */
+  Optional<String> findSite(String node) {
+    return trial
+        .settings()
+        .at("/conditions/sites")
+        .propertyStream()
+        .filter(site -> site.getValue().valueStream().anyMatch(name -> name.asText().equals(node)))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
   String readSetting(String key) {
     return trial.settings().at("/" + key.replace('.', '/')).asText();
   }
