@@ -1,5 +1,6 @@
 package org.lossmeter.adapter;
 
+import org.lossmeter.settings.ClusterSteps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +93,7 @@ public final class Adapters {
     configuration
         .findCluster(settings)
         .ifPresentOrElse(
-            AttachedCluster::readPassword,
+            cluster -> { cluster.readPassword(); new ClusterSteps(settings).checkActions(cluster); },
             () -> {
               find(settings.database().type()).checkMachine(settings, configuration);
               findFailoverTool(settings).checkMachine(settings, configuration);

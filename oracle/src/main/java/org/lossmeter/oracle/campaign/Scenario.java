@@ -1,5 +1,6 @@
 package org.lossmeter.oracle.campaign;
 
+import org.lossmeter.oracle.check.ExistingCluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
@@ -85,6 +86,13 @@ public final class Scenario {
   }
 
   /** Passes {@code file} as {@code --local-config}, and returns this scenario. */
+  /** Returns the cluster that {@code database.cluster} names, or null without that setting. */
+  @Nullable ExistingCluster findExistingCluster() throws IOException {
+    String name = findSetting("database.cluster", "");
+    int optionIndex = extraArguments.indexOf("--local-config");
+    return name.isEmpty() || optionIndex < 0 ? null : ExistingCluster.readCluster(Path.of(extraArguments.get(optionIndex + 1)), name);
+  }
+
   public Scenario useLocalConfiguration(Path file) {
     extraArguments.addAll(List.of("--local-config", file.toAbsolutePath().toString()));
     return this;

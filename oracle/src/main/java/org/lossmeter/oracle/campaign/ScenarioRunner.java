@@ -40,7 +40,7 @@ public final class ScenarioRunner {
   /** Runs one trial in {@code directory}. A hang, crash or failed dump is a violation. */
   public CheckReport runScenario(Scenario scenario, Path directory) throws IOException {
     Path tapFile = Files.createDirectories(directory).resolve("tap.jsonl");
-    TrialFiles files = new TrialFiles(directory.resolve("trial"));
+    TrialFiles files = new TrialFiles(directory.resolve("trial"), scenario.findExistingCluster());
     ExecutorService executor = Executors.newCachedThreadPool();
     CheckReport report = new CheckReport("unchecked", List.of());
     try (TapServer tap =

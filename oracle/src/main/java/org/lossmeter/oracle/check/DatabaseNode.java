@@ -1,5 +1,7 @@
 package org.lossmeter.oracle.check;
 
+import java.util.TreeMap;
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,23 +14,30 @@ import org.lossmeter.oracle.tap.WireProtocol;
 record DatabaseNode(String name, String address, NodeDump client, ProbeChecker probes) {
   private static final Pattern ATTEMPT_DIRECTORY = Pattern.compile(".*/attempts/([^/]+)/.*");
 
-  /** Returns the nodes in processes.json, whether or not they are running. */
+  /** Returns the existing cluster's nodes, or those in processes.json, running or not. */
   static List<DatabaseNode> listNodes(TrialFiles files, String databaseType) throws IOException {
-    String token = Files.readString(files.directory().resolve("database.token")).strip();
-    boolean tls = files.hasFile("database.pem");
-    return files.listProcesses().stream()
+    List<JsonNode> processes = files.listProcesses();
+    Matcher directory = ATTEMPT_DIRECTORY.matcher(processes.get(0).required("data_directory").asText());
+    if (!directory.matches()) {
+      throw new IllegalArgumentException("No attempt ID in the data_directory of " + processes.get(0));
+    }
+    ExistingCluster cluster = files.existingCluster();
+    Map<String, String> addressesByName = new TreeMap<>();
+    if (cluster != null) {
+      cluster.addresses().forEach(address -> addressesByName.put("database-" + (addressesByName.size() + 1), address));
+    }
+    processes.stream()
         .filter(process -> process.required("role").asText().equals("database"))
-        .map(process -> createNode(process, databaseType, token, tls))
+        .forEach(process -> addressesByName.put(process.required("name").asText(), process.required("address").asText()));
+    String token = cluster != null ? cluster.password() : Files.readString(files.directory().resolve("database.token")).strip();
+    boolean tls = files.hasFile("database.pem");
+    return addressesByName.entrySet().stream()
+        .map(node -> createNode(node.getKey(), node.getValue(), directory.group(1), databaseType, token, tls))
         .toList();
   }
 
   private static DatabaseNode createNode(
-      JsonNode process, String databaseType, String token, boolean tls) {
-    Matcher directory = ATTEMPT_DIRECTORY.matcher(process.required("data_directory").asText());
-    if (!directory.matches()) {
-      throw new IllegalArgumentException("No attempt ID in the data_directory of " + process);
-    }
-    String attemptId = directory.group(1);
+      String name, String address, String attemptId, String databaseType, String token, boolean tls) {
     NodeDump client =
         switch (WireProtocol.forDatabase(databaseType)) {
           case RESP ->
@@ -38,9 +47,7 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
           case POSTGRESQL -> new PostgresqlDump(attemptId, token, tls);
         };
     return new DatabaseNode(
-        process.required("name").asText(),
-        process.required("address").asText(),
-        client,
+        name, address, client,
         new ProbeChecker(attemptId));
   }
 

@@ -1,5 +1,6 @@
 package org.lossmeter.oracle.check;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.Reader;
@@ -14,10 +15,13 @@ import org.apache.commons.csv.CSVRecord;
 import org.lossmeter.oracle.OracleJson;
 
 /** Reads the documented files of a trial's output directory. */
-public record TrialFiles(Path directory) {
+public record TrialFiles(Path directory, @Nullable ExistingCluster existingCluster) {
   private static final CSVFormat CSV_WITH_HEADER = CSVFormat.RFC4180.builder().setHeader().get();
 
-  public JsonNode readJson(String relativePath) throws IOException {
+  /** For a trial that starts its own servers. */
+ public TrialFiles(Path directory) { this(directory, null); }
+
+ public JsonNode readJson(String relativePath) throws IOException {
     return OracleJson.MAPPER.readTree(directory.resolve(relativePath).toFile());
   }
 

@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import org.lossmeter.settings.action.HookedAction;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ public enum Action implements Labeled {
   }
 
   static Action of(FaultAction parameters) {
+ if (parameters instanceof HookedAction hooked) { return of(hooked.action()); }
     return Arrays.stream(values())
         .filter(action -> action.type.isInstance(parameters))
         .findFirst()

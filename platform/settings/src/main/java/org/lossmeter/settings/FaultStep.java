@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import org.lossmeter.settings.action.HookedAction;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -90,8 +91,9 @@ public record FaultStep(
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static FaultStep fromJson(JsonNode json) {
     CommonFields step = Json.getMapper().convertValue(json, CommonFields.class);
+    FaultAction parameters = step.action.decodeParameters(json);
     return new FaultStep(
-        step.action.decodeParameters(json),
+        json.path(HookedAction.JSON_FIELD).asBoolean() ? new HookedAction(parameters) : parameters,
         step.name,
         step.targets,
         step.peers,
@@ -111,7 +113,7 @@ public record FaultStep(
     Stream.of(common, parameters)
         .forEach(part -> json.setAll(Json.getMapper().<ObjectNode>valueToTree(part)));
     json.properties().removeIf(field -> field.getValue().isNull());
-    return json;
+ return isHooked() ? json.put(HookedAction.JSON_FIELD, true) : json;
   }
 
   public Action action() {
@@ -137,6 +139,11 @@ public record FaultStep(
 
   public boolean affectsLinks() {
     return describeAction().affectsLinks();
+  }
+
+  /** Returns whether the hook of an existing cluster applies the step's action. */
+  public boolean isHooked() {
+    return parameters instanceof HookedAction;
   }
 
   public boolean awaitsCondition() {

@@ -111,7 +111,7 @@ public final class TargetBinding {
   }
 
   public List<String> resolveTargets(FaultStep step) {
-    return resolveSelectors(step, step.targets()).toList();
+    return resolveSelectors(step, step.targets()).filter(target -> isInScope(step, target)).toList();
   }
 
   /** Returns the other ends of a link fault: by default every process that is not a target. */
@@ -119,8 +119,12 @@ public final class TargetBinding {
     List<String> targets = resolveTargets(step);
     return resolveSelectors(
             step, step.peers().isEmpty() && step.affectsLinks() ? List.of("all") : step.peers())
-        .filter(peer -> !targets.contains(peer))
+        .filter(peer -> !targets.contains(peer) && isInScope(step, peer))
         .toList();
+  }
+
+  private boolean isInScope(FaultStep step, String process) {
+    return !step.isHooked() || getRole(process) == Role.DATABASE;
   }
 
   public Role getRole(String process) {

@@ -1,5 +1,6 @@
 package org.lossmeter.settings;
 
+import org.lossmeter.common.fact.ProcessKind;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.util.List;
@@ -92,8 +93,10 @@ public record TrialSettings(
   }
 
   public ProcessGraph createProcessGraph() {
-    return describeTopology()
+    ProcessGraph graph = describeTopology()
         .createGraph(
             listProcesses().stream().filter(process -> !process.role().isUnderTest()).toList());
+    // lossmeter sees no traffic between the nodes of an existing cluster.
+    return database.cluster() == null ? graph : graph.removeLinksFrom(ProcessKind.DATABASE);
   }
 }

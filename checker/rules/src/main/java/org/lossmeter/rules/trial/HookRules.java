@@ -47,7 +47,7 @@ record HookRules(StepRules rules, StepObservation hook) {
   }
 
   /** The target went silent, returned or restarted. */
-  private boolean hasChangedProcess(String target) {
+  boolean hasChangedProcess(String target) {
     StepObservation outage = findLastOutage(target).orElse(null);
     return getRoles()
         .listProcessChanges(target, hook.startMillis(), rules.findNextStart(hook))

@@ -48,7 +48,16 @@ class HookRulesTest {
   }
 
   @Test
-  void promotionShowsAPartitionOfThePrimaryOnly() {
+  void hookedKillNeedsASilentTargetAndNotOnlyAPromotion() {
+    StepObservation kill = createHook(Evidence.PROCESS_CHANGES, PRIMARY, 2_100L);
+    promoteReplica(5_000);
+    assertThat(assessHook(kill).effective()).isFalse();
+
+    fixture.observeRole(5_100, PRIMARY, NodeRole.UNREACHABLE, 0);
+    assertThat(assessHook(kill).effective()).isTrue();
+  }
+
+  @Test void promotionShowsAPartitionOfThePrimaryOnly() {
     promoteReplica(5_000);
 
     assertThat(hasChanged(PRIMARY)).isTrue();

@@ -128,9 +128,6 @@ public record DatabaseAccess(
 
   public void restoreNode(int round, String node, String primary, String cursor)
       throws IOException {
-    if (context.plan().settings().database().cluster() != null) {
-      return;
-    }
     ManagedProcess process = processes.get(node);
     if (process == null || process.getRole() != Role.DATABASE) {
       throw new IOException(node + " is not a database node of this agent");

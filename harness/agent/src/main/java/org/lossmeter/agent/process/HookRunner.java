@@ -29,7 +29,7 @@ public final class HookRunner {
 
   /** Other names could change what a hook executes; LOSSMETER_OPTS, for one, holds JVM options. */
   private static final Set<String> VARIABLE_NAMES =
-      Set.of("step", "targets", "addresses", "cluster");
+      Set.of("step", "targets", "addresses", "cluster", "action", "peers", "peer_addresses", "primary", "primary_address", "signal", "direction", "delay_millis", "bandwidth", "share");
 
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -49,9 +49,10 @@ public final class HookRunner {
     this.watchdog = watchdog;
   }
 
-  /** Waits for {@code hook}, and throws unless it exits with code 0. */
-  public void runHook(LocalConfiguration configuration, String hook, Map<String, String> variables)
+  /** Waits for a hook or a cluster's action, and throws unless it exits with code 0. */
+  public void runHook(LocalConfiguration configuration, String requestedHook, Map<String, String> variables)
       throws IOException {
+    String hook = resolveHook(configuration, requestedHook, variables);
     List<String> command = configuration.hooks().get(hook);
     if (command == null) {
       throw new IOException("the local configuration has no hook \"" + hook + "\"");
@@ -76,6 +77,13 @@ public final class HookRunner {
       throw new IOException(
           "hook \"" + hook + "\" exited with code " + exitCode + "; see hooks/output.log");
     }
+  }
+
+  private static String resolveHook(LocalConfiguration configuration, String hook, Map<String, String> variables) {
+    AttachedCluster cluster = configuration.clusters().get(variables.getOrDefault("cluster", ""));
+    return cluster != null && hook.startsWith(AttachedCluster.ACTION_PREFIX)
+        ? cluster.actions().getOrDefault(hook.substring(AttachedCluster.ACTION_PREFIX.length()), hook)
+        : hook;
   }
 
   /**

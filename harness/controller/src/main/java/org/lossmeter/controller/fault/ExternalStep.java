@@ -20,7 +20,7 @@ import org.lossmeter.settings.Role;
 
 /** A step that lossmeter does not apply itself: a locally configured hook or an operator does. */
 final class ExternalStep {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+  
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final TrialContext context;
@@ -46,7 +46,7 @@ final class ExternalStep {
     this.context = context;
     this.targets = bound.targets();
     this.name = bound.step().name();
-    this.timeout = Objects.requireNonNullElse(bound.step().duration(), DEFAULT_TIMEOUT);
+    this.timeout = Objects.requireNonNullElse(bound.step().duration(), ClusterHooks.TIMEOUT);
     this.expectsLag = bound.step().describeAction().evidence() == ActionProperties.Evidence.LAG;
   }
 
@@ -136,8 +136,6 @@ final class ExternalStep {
   }
 
   private String formatAddresses() {
-    return targets.stream()
-        .map(target -> context.plan().getProcess(target).address().toString())
-        .collect(Collectors.joining(","));
+    return new ClusterHooks(context).formatAddresses(targets);
   }
 }

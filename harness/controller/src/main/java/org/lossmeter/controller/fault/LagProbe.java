@@ -102,7 +102,7 @@ record LagProbe(TrialContext context) {
     return context.timers().awaitReply(context.cluster().getStatus(node), REPLY_TIMEOUT);
   }
 
-  private Optional<String> findPrimary() {
+  Optional<String> findPrimary() {
     return context
         .monitor()
         .getHistory()

@@ -107,6 +107,7 @@ final class StepOperations implements StepDriver {
 
   CompletableFuture<Void> revertEffect() {
     lifted = true;
+ if (getStep().isHooked()) { return new ClusterHooks(context).revertStep(bound); }
     return stallsAppliers()
         ? Futures.awaitAll(applyStalls.stream().map(ApplyStall::endStall))
         : injector.revertStep(bound);
@@ -261,7 +262,15 @@ final class StepOperations implements StepDriver {
   }
 
   @Override
-  public CompletableFuture<Void> awaitDelay(Duration delay) {
+  public CompletableFuture<Void> runActionHook() {
+    if (getStep().describeAction().evidence() != ActionProperties.Evidence.LAG) {
+      return new ClusterHooks(context).applyStep(bound);
+    }
+    HookedLag lag = new HookedLag(context, bound);
+    return lag.runStep().thenRun(() -> observedEffects = lag.listEffects());
+  }
+
+  @Override public CompletableFuture<Void> awaitDelay(Duration delay) {
     return context.timers().awaitDelay(delay);
   }
 

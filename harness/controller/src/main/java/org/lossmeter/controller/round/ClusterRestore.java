@@ -48,6 +48,9 @@ final class ClusterRestore {
   private final String cursor;
   private final Duration timeout;
   private final long startNanos;
+
+ /** Null unless the cluster is an existing one. */
+ private final @Nullable HookedRestore hookedRestore;
   private @Nullable CompletableFuture<Void> latestAttempt;
 
   /**
@@ -80,6 +83,7 @@ final class ClusterRestore {
             .plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR)
             .truncatedTo(ChronoUnit.SECONDS);
     this.startNanos = context.timers().getNanos();
+ this.hookedRestore = context.plan().settings().database().cluster() == null ? null : new HookedRestore(context, read.node(), listOtherNodes());
   }
 
   /** Completes once every other node is a replica that has caught up. */
@@ -193,15 +197,20 @@ final class ClusterRestore {
     String primary = read.node();
     return checkPrimary()
         .thenCompose(unused -> new StepInjector(context).prepareRestore(idPrefix, targets))
-        .thenCompose(
-            unused ->
-                Futures.awaitAll(
-                    context.plan().getProcesses(Role.DATABASE).stream()
-                        .map(ProcessPlan::name)
-                        .filter(node -> !node.equals(primary))
-                        .map(this::restoreNode)))
-        .thenCompose(unused -> context.cluster().restoreReplication(primary))
+        .thenCompose(unused -> hookedRestore == null ? restoreOwnNodes() : hookedRestore.restoreReplicas(timeout))
         .thenCompose(unused -> context.cluster().confirmReplication(primary));
+  }
+
+  private CompletableFuture<Void> restoreOwnNodes() {
+    return Futures.awaitAll(listOtherNodes().stream().map(this::restoreNode))
+        .thenCompose(unused -> context.cluster().restoreReplication(read.node()));
+  }
+
+  private List<String> listOtherNodes() {
+    return context.plan().getProcesses(Role.DATABASE).stream()
+        .map(ProcessPlan::name)
+        .filter(node -> !node.equals(read.node()))
+        .toList();
   }
 
   /** A restore that fails may have found or repaired something first. */

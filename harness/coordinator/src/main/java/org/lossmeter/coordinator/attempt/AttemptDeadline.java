@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.attempt;
 
+import org.lossmeter.settings.ClusterSteps;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -93,6 +94,6 @@ final class AttemptDeadline {
         .failover()
         .deadline()
         .plus(Objects.requireNonNullElse(step.duration(), Duration.ZERO))
-        .plus(BLOCKING_ACTIONS.contains(step.action()) ? BLOCKING_STEP_ALLOWANCE : Duration.ZERO);
+        .plus(BLOCKING_ACTIONS.contains(step.action()) || new ClusterSteps(settings).needsHook(step) ? BLOCKING_STEP_ALLOWANCE : Duration.ZERO);
   }
 }

@@ -1,5 +1,6 @@
 package org.lossmeter.systemtests.trial;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -44,6 +45,7 @@ class AttachedClusterTest {
             nodes: ["127.0.0.1:%d", "127.0.0.1:%d", "127.0.0.1:%d"]
             password_file: password
             cleanup_hook: restore
+            actions: {signal: slow, restore: slow}
         hooks:
           restore: [sh, -c, 'sleep 1; echo "$LOSSMETER_CLUSTER" >>restored']
           slow: [./slow-hook]
@@ -147,8 +149,51 @@ class AttachedClusterTest {
     }
   }
 
+  /** The Sentinels promote, and make each former primary a replica once it continues. */
   @Test
-  void runsTheCleanupHookAfterAnInterruption() throws Exception {
+  void runsRoundsOfAPresetThroughTheClustersActions() throws Exception {
+    deployment.startSentinels();
+    writeHook(
+        """
+        echo "$LOSSMETER_ACTION ${LOSSMETER_SIGNAL:-} $LOSSMETER_TARGETS $LOSSMETER_PRIMARY" >>actions
+        case $LOSSMETER_ACTION:${LOSSMETER_ADDRESSES##*:} in
+          signal:%d) kill -s "$LOSSMETER_SIGNAL" %d ;;
+          signal:%d) kill -s "$LOSSMETER_SIGNAL" %d ;;
+          signal:%d) kill -s "$LOSSMETER_SIGNAL" %d ;;
+        esac
+        """
+            .formatted(IntStream.range(0, 3).boxed()
+                .flatMap(index -> Stream.<Object>of(deployment.getPort(index), deployment.getPid(index))).toArray()));
+    try (RunningTrial trial = startTrial("fault.type=pause", "fault.count=2", "failover.deadline=60s")) {
+      trial.process.waitUntil(() -> !trial.process.getHandle().isAlive());
+      JsonNode result = trial.readJson("result.json");
+      String secondPrimary = result.at("/rounds/0/new_primary").asText();
+
+      assertThat(result.get("rounds")).hasSize(2);
+      assertThat(result.get("reasons").toString()).doesNotContain("fault_missed", "restore_failed", "no_failover");
+      assertThat(Files.readAllLines(directory.resolve("actions")))
+          .containsSubsequence(
+              "signal stop database-3 database-3",
+              "signal cont database-3 " + secondPrimary,
+              "restore  %s,database-3 %s".formatted(secondPrimary.equals("database-1") ? "database-2" : "database-1", secondPrimary),
+              "signal stop %1$s %1$s".formatted(secondPrimary));
+    }
+  }
+
+  @Test
+  void actionWhoseHookDoesNothingIsMissed() throws IOException {
+    writeHook("true");
+    try (RunningTrial trial = startTrial("fault.type=kill-9", "failover.detection_timeout=1s", "failover.deadline=2s")) {
+      assertThat(trial.awaitResult(5).get("reasons").toString()).contains("fault_missed");
+    }
+  }
+
+  private void writeHook(String script) throws IOException {
+    Path hook = Files.writeString(directory.resolve("slow-hook"), "#!/bin/sh -e\n" + script);
+    assertThat(hook.toFile().setExecutable(true)).isTrue();
+  }
+
+  @Test void runsTheCleanupHookAfterAnInterruption() throws Exception {
     try (RunningTrial trial = startTrial("fault.type=none", "load.duration=5m")) {
       trial.process.awaitStderr("writing to");
       trial.process.interruptGroup();
@@ -212,8 +257,8 @@ class AttachedClusterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "fault.type=kill-9, only external",
-    "fault.type=split-brain, only external",
+    "fault.type=power-cut, power-cut (for step fault)",
+"fault.type=split-brain, link-stall (for step fault)",
     "failover.manager=builtin, needs failover.manager",
     "database.settings.hz=10, excludes database.settings",
     "database.cluster=production, [staging]",

@@ -66,7 +66,10 @@ final class RedisDeployment implements AutoCloseable {
   }
 
   long getFirstPrimaryPid() {
-    return processes.get(0).pid();
+    return getPid(0);
+}
+
+ long getPid(int serverIndex) { return processes.get(serverIndex).pid();
   }
 
   Jedis connectToServer(int serverIndex) {

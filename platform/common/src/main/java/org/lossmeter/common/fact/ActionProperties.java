@@ -42,7 +42,8 @@ public record ActionProperties(Impact impact, Evidence evidence, boolean externa
     LAG("targets with increased replication lag"),
     EXTRA_WRITES("extra writes offered"),
     PROMOTIONS("promotions"),
-    STATE_CHANGES("targets with an observed change");
+    STATE_CHANGES("targets with an observed change"),
+ PROCESS_CHANGES("targets that went silent, returned or restarted");
 
     private final String unit;
 

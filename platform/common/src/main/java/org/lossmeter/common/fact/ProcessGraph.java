@@ -1,5 +1,6 @@
 package org.lossmeter.common.fact;
 
+import java.util.HashMap;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,12 @@ public record ProcessGraph(Map<String, ProcessKind> kinds, Map<String, List<Stri
 
   public List<String> listProcesses(ProcessKind kind) {
     return kinds.keySet().stream().filter(process -> hasKind(process, kind)).toList();
+  }
+
+  public ProcessGraph removeLinksFrom(ProcessKind kind) {
+    Map<String, List<String>> remaining = new HashMap<>(links);
+    remaining.replaceAll((process, servers) -> hasKind(process, kind) ? List.of() : servers);
+    return new ProcessGraph(kinds, remaining);
   }
 
   /** Returns the processes to which {@code process} connects. */

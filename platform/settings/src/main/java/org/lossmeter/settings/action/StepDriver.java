@@ -48,7 +48,10 @@ public interface StepDriver {
   /** Runs {@code hook} or, if it is null, waits for an operator's confirmation. */
   CompletableFuture<Void> runExternalStep(@Nullable String hook);
 
-  CompletableFuture<Void> awaitDelay(Duration delay);
+  /** Runs the hook of the step's {@link HookedAction}. */
+ CompletableFuture<Void> runActionHook();
+
+ CompletableFuture<Void> awaitDelay(Duration delay);
 
   /** Waits for the step's {@code duration} at most, and sets the result as the remark. */
   CompletableFuture<Void> awaitPromotion();

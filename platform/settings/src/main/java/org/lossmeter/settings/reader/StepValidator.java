@@ -1,5 +1,7 @@
 package org.lossmeter.settings.reader;
 
+import org.lossmeter.settings.action.HookedAction;
+import org.lossmeter.settings.ClusterSteps;
 import java.util.Collections;
 import java.util.List;
 import org.lossmeter.common.UsageException;
@@ -15,11 +17,13 @@ final class StepValidator {
 
   private final TrialSettings settings;
   private final List<SourcedStep> sourcedSteps;
+ private final ClusterSteps clusterSteps;
 
   /** {@code sourcedSteps} lists the steps of the fault first, then those of the harness faults. */
   StepValidator(TrialSettings settings, List<SourcedStep> sourcedSteps) {
     this.settings = settings;
     this.sourcedSteps = sourcedSteps;
+ this.clusterSteps = new ClusterSteps(settings);
   }
 
   void checkSteps() {
@@ -65,7 +69,9 @@ final class StepValidator {
         settings.load().workers() > 1
             || !(step.targets().contains(EVEN_WORKERS) || step.peers().contains(EVEN_WORKERS)),
         "with load.workers: 1, even-workers selects no client, so one side of the split would have no load; set load.workers to 2 or more");
-    step.parameters().validateStep(check);
+    if (check.harnessStep() || clusterSteps.hasOwnPart(step)) {
+      step.parameters().validateStep(check);
+    }
   }
 
   private void checkNetwork(StepCheck check) {
@@ -88,20 +94,19 @@ final class StepValidator {
         "a worker's links to the ledger and the controller belong in harness_faults; set peers, for example to databases");
   }
 
-  /** lossmeter controls neither the processes of an attached cluster nor the links between them. */
+  /** Hooks control the processes of an attached cluster and the links between them. */
   private void checkAttachedStep(StepCheck check, boolean databaseTarget, boolean databasePeer) {
     FaultStep step = check.step();
     check.requireThat(
         settings.database().endpoint() == null
-            || !step.affectsLinks()
-            || !(databaseTarget || databasePeer),
+            || !step.affectsLinks() || !clusterSteps.hasOwnPart(step) || !(databaseTarget || databasePeer),
         "with database.endpoint, the clients have no link to a database node");
     boolean applicable =
-        step.affectsLinks()
-            ? !(databaseTarget && databasePeer)
-            : step.describeAction().external() || !step.parameters().hasTargets();
+        HookedAction.ACTIONS.contains(step.action())
+            || step.describeAction().external()
+            || !step.parameters().hasTargets();
     check.requireThat(
         settings.database().cluster() == null || applicable,
-        "with database.cluster, only external, wait and heal steps, load bursts and faults of the clients' links are supported");
+        "with database.cluster, lossmeter cannot observe this action's effect; use an external step with expect");
   }
 }

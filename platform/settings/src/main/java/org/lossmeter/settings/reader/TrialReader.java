@@ -190,9 +190,9 @@ public final class TrialReader {
       throw cluster.createError(
           "needs failover.manager: external, because lossmeter changes no role in an attached cluster");
     }
-    if (settings.fault().count() > 1) {
+    if (Objects.equals(settings.fault().varied(), true)) {
       throw cluster.createError(
-          "needs fault.count: 1, because lossmeter does not restore an attached cluster");
+          "excludes fault.varied, because hooks cannot keep the timing of the varied steps");
     }
     refuseValues(
         section, "excludes database.cluster", "database.configuration", "database.binaries");

@@ -1,0 +1,62 @@
+package org.lossmeter.controller.round;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.Objects;
+import org.lossmeter.controller.TrialContext;
+import java.time.Duration;
+import org.lossmeter.adapter.Position;
+import org.lossmeter.controller.fault.ClusterHooks;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.adapter.NodeStatus;
+/**
+ * Restores an existing cluster. Its {@code restore} hook does all the work, and lossmeter only
+ * confirms the result.
+ */
+final class HookedRestore {
+  private final TrialContext context;
+  private final String primary;
+  private final List<String> replicas;
+  private boolean hookSucceeded;
+
+  /** What the primary had applied when the hook had succeeded. */
+  private @Nullable Position target;
+
+  HookedRestore(TrialContext context, String primary, List<String> replicas) {
+    this.context = context;
+    this.primary = primary;
+    this.replicas = replicas;
+  }
+
+  /**
+   * Fails until each replica has caught up. A retry repeats only a hook that failed, because one
+   * that rebuilds a node would never let it catch up.
+   */
+  CompletableFuture<Void> restoreReplicas(Duration timeout) {
+    CompletableFuture<Void> hook =
+        hookSucceeded
+            ? Futures.createCompleted()
+            : new ClusterHooks(context).restoreNodes(replicas, primary, timeout).thenRun(() -> hookSucceeded = true);
+    return hook.thenCompose(unused -> LagSample.takeSample(context, primary)).thenCompose(this::checkReplicas);
+  }
+
+  private CompletableFuture<Void> checkReplicas(LagSample sample) {
+    NodeStatus source = sample.statuses().get(primary);
+    if (source == null || !source.primary()) {
+      return CompletableFuture.failedFuture(new IOException(primary + " does not answer as the primary"));
+    }
+    Position position = Objects.requireNonNullElse(target, source.applied());
+    target = position;
+    for (String replica : replicas) {
+      NodeStatus status = sample.statuses().get(replica);
+      if (status == null || status.primary() || status.applied().compareTo(position) < 0) {
+        return CompletableFuture.failedFuture(
+            new IOException(
+                "after the restore hook, %s is no replica that has caught up with %s".formatted(replica, primary)));
+      }
+    }
+    return Futures.createCompleted();
+  }
+}
