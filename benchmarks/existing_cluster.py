@@ -2,7 +2,7 @@
 """Runs a command beside a Patroni cluster that lossmeter did not start, with the hooks of examples/existing-cluster.
 
 The three hosts are network namespaces inside a private one, and stand-ins for ssh and systemctl reach them.
-DIRECTORY gets the cluster's files, and the local.yaml that COMMAND passes to lossmeter. Patroni's ttl is 6 s.
+DIRECTORY gets the cluster's files, and the local.yaml that COMMAND passes to lossmeter. Patroni's ttl is 8 s.
 
 Usage: benchmarks/existing_cluster.py async|strict DIRECTORY COMMAND...   (needs root, Patroni, etcd and nftables)
 """
@@ -50,9 +50,9 @@ def describe_node(host, strict):
         "etcd3": {"host": f"{host}:2379"},
         "bootstrap": {
             "dcs": {
-                "ttl": 6,
+                "ttl": 8,
                 "loop_wait": 1,
-                "retry_timeout": 2,
+                "retry_timeout": 3,
                 "maximum_lag_on_failover": 1 << 30,
                 "synchronous_mode": strict,
                 "synchronous_mode_strict": strict,

@@ -1,6 +1,5 @@
 package org.lossmeter.adapter;
 
-import org.lossmeter.settings.ClusterSteps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Application;
-import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.ClusterCapture;
+import org.lossmeter.settings.ClusterSteps;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
@@ -93,7 +92,10 @@ public final class Adapters {
     configuration
         .findCluster(settings)
         .ifPresentOrElse(
-            cluster -> { cluster.readPassword(); new ClusterSteps(settings).checkActions(cluster); },
+            cluster -> {
+              cluster.readPassword();
+              new ClusterSteps(settings).checkActions(cluster);
+            },
             () -> {
               find(settings.database().type()).checkMachine(settings, configuration);
               findFailoverTool(settings).checkMachine(settings, configuration);

@@ -1,6 +1,5 @@
 package org.lossmeter.oracle.campaign;
 
-import org.lossmeter.oracle.check.ExistingCluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.check.CheckReport;
+import org.lossmeter.oracle.check.ExistingCluster;
 import org.lossmeter.oracle.check.Promise;
 
 /** One trial's settings and expectations, built up from a seed. Not thread-safe. */
@@ -90,7 +90,9 @@ public final class Scenario {
   @Nullable ExistingCluster findExistingCluster() throws IOException {
     String name = findSetting("database.cluster", "");
     int optionIndex = extraArguments.indexOf("--local-config");
-    return name.isEmpty() || optionIndex < 0 ? null : ExistingCluster.readCluster(Path.of(extraArguments.get(optionIndex + 1)), name);
+    return name.isEmpty() || optionIndex < 0
+        ? null
+        : ExistingCluster.readCluster(Path.of(extraArguments.get(optionIndex + 1)), name);
   }
 
   public Scenario useLocalConfiguration(Path file) {

@@ -1,11 +1,11 @@
 package org.lossmeter.oracle.check;
 
-import java.util.TreeMap;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lossmeter.oracle.tap.WireProtocol;
@@ -17,27 +17,46 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
   /** Returns the existing cluster's nodes, or those in processes.json, running or not. */
   static List<DatabaseNode> listNodes(TrialFiles files, String databaseType) throws IOException {
     List<JsonNode> processes = files.listProcesses();
-    Matcher directory = ATTEMPT_DIRECTORY.matcher(processes.get(0).required("data_directory").asText());
+    Matcher directory =
+        ATTEMPT_DIRECTORY.matcher(processes.get(0).required("data_directory").asText());
     if (!directory.matches()) {
-      throw new IllegalArgumentException("No attempt ID in the data_directory of " + processes.get(0));
+      throw new IllegalArgumentException(
+          "No attempt ID in the data_directory of " + processes.get(0));
     }
     ExistingCluster cluster = files.existingCluster();
     Map<String, String> addressesByName = new TreeMap<>();
     if (cluster != null) {
-      cluster.addresses().forEach(address -> addressesByName.put("database-" + (addressesByName.size() + 1), address));
+      cluster
+          .addresses()
+          .forEach(
+              address -> addressesByName.put("database-" + (addressesByName.size() + 1), address));
     }
     processes.stream()
         .filter(process -> process.required("role").asText().equals("database"))
-        .forEach(process -> addressesByName.put(process.required("name").asText(), process.required("address").asText()));
-    String token = cluster != null ? cluster.password() : Files.readString(files.directory().resolve("database.token")).strip();
+        .forEach(
+            process ->
+                addressesByName.put(
+                    process.required("name").asText(), process.required("address").asText()));
+    String token =
+        cluster != null
+            ? cluster.password()
+            : Files.readString(files.directory().resolve("database.token")).strip();
     boolean tls = files.hasFile("database.pem");
     return addressesByName.entrySet().stream()
-        .map(node -> createNode(node.getKey(), node.getValue(), directory.group(1), databaseType, token, tls))
+        .map(
+            node ->
+                createNode(
+                    node.getKey(), node.getValue(), directory.group(1), databaseType, token, tls))
         .toList();
   }
 
   private static DatabaseNode createNode(
-      String name, String address, String attemptId, String databaseType, String token, boolean tls) {
+      String name,
+      String address,
+      String attemptId,
+      String databaseType,
+      String token,
+      boolean tls) {
     NodeDump client =
         switch (WireProtocol.forDatabase(databaseType)) {
           case RESP ->
@@ -46,9 +65,7 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
           case MYSQL -> new MysqlDump(attemptId, token, tls);
           case POSTGRESQL -> new PostgresqlDump(attemptId, token, tls);
         };
-    return new DatabaseNode(
-        name, address, client,
-        new ProbeChecker(attemptId));
+    return new DatabaseNode(name, address, client, new ProbeChecker(attemptId));
   }
 
   NodeDump.RoleConnection openRoleConnection() throws Exception {

@@ -1,6 +1,5 @@
 package org.lossmeter.oracle.check;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.Reader;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.OracleJson;
 
 /** Reads the documented files of a trial's output directory. */
@@ -19,9 +19,11 @@ public record TrialFiles(Path directory, @Nullable ExistingCluster existingClust
   private static final CSVFormat CSV_WITH_HEADER = CSVFormat.RFC4180.builder().setHeader().get();
 
   /** For a trial that starts its own servers. */
- public TrialFiles(Path directory) { this(directory, null); }
+  public TrialFiles(Path directory) {
+    this(directory, null);
+  }
 
- public JsonNode readJson(String relativePath) throws IOException {
+  public JsonNode readJson(String relativePath) throws IOException {
     return OracleJson.MAPPER.readTree(directory.resolve(relativePath).toFile());
   }
 

@@ -1,6 +1,5 @@
 package org.lossmeter.settings;
 
-import org.lossmeter.settings.action.HookedAction;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -8,6 +7,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.settings.action.ControlActions;
 import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.action.FaultAction;
+import org.lossmeter.settings.action.HookedAction;
 import org.lossmeter.settings.action.LinkActions;
 import org.lossmeter.settings.action.ProcessActions;
 import org.lossmeter.settings.action.ServerActions;
@@ -51,7 +51,9 @@ public enum Action implements Labeled {
   }
 
   static Action of(FaultAction parameters) {
- if (parameters instanceof HookedAction hooked) { return of(hooked.action()); }
+    if (parameters instanceof HookedAction hooked) {
+      return of(hooked.action());
+    }
     return Arrays.stream(values())
         .filter(action -> action.type.isInstance(parameters))
         .findFirst()

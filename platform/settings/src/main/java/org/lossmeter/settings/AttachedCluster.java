@@ -1,20 +1,20 @@
 package org.lossmeter.settings;
 
-import org.lossmeter.settings.action.HookedAction;
-import java.util.function.Function;
-import java.util.Locale;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.lossmeter.settings.yaml.Section;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.action.HookedAction;
+import org.lossmeter.settings.yaml.Section;
 import org.lossmeter.settings.yaml.Value;
 
 /**
@@ -27,7 +27,8 @@ import org.lossmeter.settings.yaml.Value;
  * @param clientCertificateFile the client's certificate and PKCS #8 key in PEM
  * @param cleanupHook the hook that restores the cluster after each attempt
  * @param owner the agent that runs the controllers and hooks; null if the coordinator chooses it
- * @param actions by the name of a step's action, {@code heal} or {@code restore}, the hook that applies it
+ * @param actions by the name of a step's action, {@code heal} or {@code restore}, the hook that
+ *     applies it
  */
 public record AttachedCluster(
     List<Endpoint> nodes,
@@ -38,9 +39,9 @@ public record AttachedCluster(
     @Nullable String clientCertificateFile,
     @Nullable String cleanupHook,
     @Nullable Endpoint owner,
- Map<String, String> actions) {
- /** Precedes the name of an entry of {@code actions} where the name of a hook is expected. */
- public static final String ACTION_PREFIX = "actions:";
+    Map<String, String> actions) {
+  /** Precedes the name of an entry of {@code actions} where the name of a hook is expected. */
+  public static final String ACTION_PREFIX = "actions:";
 
   /** Creates a cluster without a configured owner or actions. */
   public AttachedCluster(
@@ -51,23 +52,40 @@ public record AttachedCluster(
       @Nullable String caFile,
       @Nullable String clientCertificateFile,
       @Nullable String cleanupHook) {
-    this(nodes, user, passwordFile, endpoints, caFile, clientCertificateFile, cleanupHook, null, Map.of());
+    this(
+        nodes,
+        user,
+        passwordFile,
+        endpoints,
+        caFile,
+        clientCertificateFile,
+        cleanupHook,
+        null,
+        Map.of());
   }
 
   /** {@code hookReader} converts the name of a hook. */
   static Map<String, String> readActions(Section cluster, Function<Value, String> hookReader) {
     List<String> names =
-        Stream.concat(HookedAction.ACTIONS.stream().map(Action::getLabel), Stream.of(HookedAction.HEAL, HookedAction.RESTORE))
+        Stream.concat(
+                HookedAction.ACTIONS.stream().map(Action::getLabel),
+                Stream.of(HookedAction.HEAL, HookedAction.RESTORE))
             .toList();
     Map<String, String> actions = new TreeMap<>();
-    cluster.findValue("actions").map(Value::asMap).orElse(Map.of()).forEach(
-        (name, hook) -> {
-          String label = name.toLowerCase(Locale.ROOT).replace('_', '-');
-          if (!names.contains(label)) {
-            throw hook.createError("is no action that a hook can apply; expected one of " + String.join(", ", names));
-          }
-          actions.put(label, hookReader.apply(hook));
-        });
+    cluster
+        .findValue("actions")
+        .map(Value::asMap)
+        .orElse(Map.of())
+        .forEach(
+            (name, hook) -> {
+              String label = name.toLowerCase(Locale.ROOT).replace('_', '-');
+              if (!names.contains(label)) {
+                throw hook.createError(
+                    "is no action that a hook can apply; expected one of "
+                        + String.join(", ", names));
+              }
+              actions.put(label, hookReader.apply(hook));
+            });
     return actions;
   }
 

@@ -1,13 +1,14 @@
 package org.lossmeter.settings;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
-import java.util.Map;
 import org.lossmeter.settings.action.HookedAction;
-import java.util.stream.Collectors;
+
 /**
  * Divides the steps of a trial on an existing cluster between its hooks and lossmeter, which
  * controls only the clients' links.
@@ -37,7 +38,8 @@ public final class ClusterSteps {
   public boolean hasOwnPart(FaultStep step) {
     return !needsHook(step)
         || (step.affectsLinks()
-            && !Stream.concat(binding.resolveTargets(step).stream(), binding.resolvePeers(step).stream())
+            && !Stream.concat(
+                    binding.resolveTargets(step).stream(), binding.resolvePeers(step).stream())
                 .allMatch(this::isNode));
   }
 
@@ -97,7 +99,15 @@ public final class ClusterSteps {
 
   private static FaultStep removeTrigger(FaultStep step) {
     return new FaultStep(
-        step.parameters(), step.name(), step.targets(), step.peers(), step.duration(), step.unless(), null, null, step.durationFrom());
+        step.parameters(),
+        step.name(),
+        step.targets(),
+        step.peers(),
+        step.duration(),
+        step.unless(),
+        null,
+        null,
+        step.durationFrom());
   }
 
   private boolean isNode(String process) {

@@ -1,6 +1,5 @@
 package org.lossmeter.settings;
 
-import org.lossmeter.settings.action.HookedAction;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -18,6 +17,7 @@ import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.settings.action.ControlActions;
 import org.lossmeter.settings.action.FaultAction;
+import org.lossmeter.settings.action.HookedAction;
 import org.lossmeter.settings.action.ProcessActions;
 
 /**
@@ -113,7 +113,7 @@ public record FaultStep(
     Stream.of(common, parameters)
         .forEach(part -> json.setAll(Json.getMapper().<ObjectNode>valueToTree(part)));
     json.properties().removeIf(field -> field.getValue().isNull());
- return isHooked() ? json.put(HookedAction.JSON_FIELD, true) : json;
+    return isHooked() ? json.put(HookedAction.JSON_FIELD, true) : json;
   }
 
   public Action action() {
@@ -144,6 +144,12 @@ public record FaultStep(
   /** Returns whether the hook of an existing cluster applies the step's action. */
   public boolean isHooked() {
     return parameters instanceof HookedAction;
+  }
+
+  /** Returns whether the step is meant to pause its targets, by an agent or a hook. */
+  public boolean pausesTargets() {
+    FaultAction action = parameters instanceof HookedAction hooked ? hooked.action() : parameters;
+    return action.describeProperties().impact() == Impact.PAUSE;
   }
 
   public boolean awaitsCondition() {

@@ -290,7 +290,7 @@ public record LocalConfiguration(
                         .map(hook -> readHookName(hook, hookNames))
                         .orElse(null),
                     fields.findValue("owner").map(Value::asEndpoint).orElse(null),
- AttachedCluster.readActions(fields, hook -> readHookName(hook, hookNames))));
+                    AttachedCluster.readActions(fields, hook -> readHookName(hook, hookNames))));
     if (Set.copyOf(cluster.nodes()).size()
         < Math.max(DatabaseSettings.MIN_NODES, cluster.nodes().size())) {
       throw value.createError(

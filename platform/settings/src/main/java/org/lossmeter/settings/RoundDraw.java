@@ -36,7 +36,13 @@ public record RoundDraw(int number, List<String> variants, List<FaultStep> steps
     if (FaultReader.isPreset(settings.fault().type())) {
       nameSteps(steps);
     }
-    return new RoundDraw(number, variants, settings.database().cluster() == null ? steps : new ClusterSteps(settings).translateSteps(steps), number == 1 ? settings.seed() : random.nextInt());
+    return new RoundDraw(
+        number,
+        variants,
+        settings.database().cluster() == null
+            ? steps
+            : new ClusterSteps(settings).translateSteps(steps),
+        number == 1 ? settings.seed() : random.nextInt());
   }
 
   /** Returns {@code steps} as they are, with the replicas in the order of the first round. */

@@ -111,7 +111,9 @@ public final class TargetBinding {
   }
 
   public List<String> resolveTargets(FaultStep step) {
-    return resolveSelectors(step, step.targets()).filter(target -> isInScope(step, target)).toList();
+    return resolveSelectors(step, step.targets())
+        .filter(target -> isInScope(step, target))
+        .toList();
   }
 
   /** Returns the other ends of a link fault: by default every process that is not a target. */

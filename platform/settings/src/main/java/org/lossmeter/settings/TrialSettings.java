@@ -1,6 +1,5 @@
 package org.lossmeter.settings;
 
-import org.lossmeter.common.fact.ProcessKind;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ProcessGraph;
+import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
@@ -93,9 +93,10 @@ public record TrialSettings(
   }
 
   public ProcessGraph createProcessGraph() {
-    ProcessGraph graph = describeTopology()
-        .createGraph(
-            listProcesses().stream().filter(process -> !process.role().isUnderTest()).toList());
+    ProcessGraph graph =
+        describeTopology()
+            .createGraph(
+                listProcesses().stream().filter(process -> !process.role().isUnderTest()).toList());
     // lossmeter sees no traffic between the nodes of an existing cluster.
     return database.cluster() == null ? graph : graph.removeLinksFrom(ProcessKind.DATABASE);
   }

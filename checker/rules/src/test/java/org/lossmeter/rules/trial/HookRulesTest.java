@@ -57,7 +57,8 @@ class HookRulesTest {
     assertThat(assessHook(kill).effective()).isTrue();
   }
 
-  @Test void promotionShowsAPartitionOfThePrimaryOnly() {
+  @Test
+  void promotionShowsAPartitionOfThePrimaryOnly() {
     promoteReplica(5_000);
 
     assertThat(hasChanged(PRIMARY)).isTrue();

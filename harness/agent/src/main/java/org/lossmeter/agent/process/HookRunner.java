@@ -29,7 +29,21 @@ public final class HookRunner {
 
   /** Other names could change what a hook executes; LOSSMETER_OPTS, for one, holds JVM options. */
   private static final Set<String> VARIABLE_NAMES =
-      Set.of("step", "targets", "addresses", "cluster", "action", "peers", "peer_addresses", "primary", "primary_address", "signal", "direction", "delay_millis", "bandwidth", "share");
+      Set.of(
+          "step",
+          "targets",
+          "addresses",
+          "cluster",
+          "action",
+          "peers",
+          "peer_addresses",
+          "primary",
+          "primary_address",
+          "signal",
+          "direction",
+          "delay_millis",
+          "bandwidth",
+          "share");
 
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -50,7 +64,8 @@ public final class HookRunner {
   }
 
   /** Waits for a hook or a cluster's action, and throws unless it exits with code 0. */
-  public void runHook(LocalConfiguration configuration, String requestedHook, Map<String, String> variables)
+  public void runHook(
+      LocalConfiguration configuration, String requestedHook, Map<String, String> variables)
       throws IOException {
     String hook = resolveHook(configuration, requestedHook, variables);
     List<String> command = configuration.hooks().get(hook);
@@ -79,10 +94,13 @@ public final class HookRunner {
     }
   }
 
-  private static String resolveHook(LocalConfiguration configuration, String hook, Map<String, String> variables) {
+  private static String resolveHook(
+      LocalConfiguration configuration, String hook, Map<String, String> variables) {
     AttachedCluster cluster = configuration.clusters().get(variables.getOrDefault("cluster", ""));
     return cluster != null && hook.startsWith(AttachedCluster.ACTION_PREFIX)
-        ? cluster.actions().getOrDefault(hook.substring(AttachedCluster.ACTION_PREFIX.length()), hook)
+        ? cluster
+            .actions()
+            .getOrDefault(hook.substring(AttachedCluster.ACTION_PREFIX.length()), hook)
         : hook;
   }
 

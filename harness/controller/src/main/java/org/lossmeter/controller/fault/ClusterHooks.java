@@ -1,20 +1,23 @@
 package org.lossmeter.controller.fault;
 
-import org.lossmeter.recording.observation.RoleObservation;
+import java.time.Duration;
 import java.util.List;
-import org.lossmeter.settings.AttachedCluster;
-import org.lossmeter.control.BoundStep;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.lossmeter.controller.TrialContext;
-import java.time.Duration;
-import java.util.Map;
-import org.lossmeter.settings.action.HookedAction;
-import org.lossmeter.settings.Signal;
-import org.lossmeter.settings.Action;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-/** Runs the hooks of {@code clusters.NAME.actions} on the controller's agent, the cluster's owner. */
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.AttachedCluster;
+import org.lossmeter.settings.Signal;
+import org.lossmeter.settings.action.HookedAction;
+
+/**
+ * Runs the hooks of {@code clusters.NAME.actions} on the controller's agent, the cluster's owner.
+ */
 public record ClusterHooks(TrialContext context) {
   static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -33,7 +36,8 @@ public record ClusterHooks(TrialContext context) {
   }
 
   /** Has the hook make each of {@code nodes} a replica of {@code primary}. */
-  public CompletableFuture<Void> restoreNodes(List<String> nodes, String primary, Duration timeout) {
+  public CompletableFuture<Void> restoreNodes(
+      List<String> nodes, String primary, Duration timeout) {
     Map<String, String> variables = new TreeMap<>();
     variables.put("action", HookedAction.RESTORE);
     putNodes(variables, "targets", "addresses", nodes);
@@ -52,11 +56,18 @@ public record ClusterHooks(TrialContext context) {
         variables,
         "primary",
         "primary_address",
-        context.monitor().getHistory().findLastPrimary(Long.MAX_VALUE).map(RoleObservation::node).stream().toList());
+        context
+            .monitor()
+            .getHistory()
+            .findLastPrimary(Long.MAX_VALUE)
+            .map(RoleObservation::node)
+            .stream()
+            .toList());
     return variables;
   }
 
-  private void putNodes(Map<String, String> variables, String namesKey, String addressesKey, List<String> nodes) {
+  private void putNodes(
+      Map<String, String> variables, String namesKey, String addressesKey, List<String> nodes) {
     variables.put(namesKey, String.join(",", nodes));
     variables.put(addressesKey, formatAddresses(nodes));
   }
@@ -67,11 +78,17 @@ public record ClusterHooks(TrialContext context) {
         .collect(Collectors.joining(","));
   }
 
-  private CompletableFuture<Void> runAction(String action, Map<String, String> variables, Duration timeout) {
-    variables.put("cluster", Objects.requireNonNull(context.plan().settings().database().cluster()));
+  private CompletableFuture<Void> runAction(
+      String action, Map<String, String> variables, Duration timeout) {
+    variables.put(
+        "cluster", Objects.requireNonNull(context.plan().settings().database().cluster()));
     return context
         .timers()
         .awaitReply(
-            context.agents().getLocalAgent().runHook(AttachedCluster.ACTION_PREFIX + action, variables, timeout), timeout);
+            context
+                .agents()
+                .getLocalAgent()
+                .runHook(AttachedCluster.ACTION_PREFIX + action, variables, timeout),
+            timeout);
   }
 }

@@ -20,7 +20,7 @@ import org.lossmeter.settings.Role;
 
 /** A step that lossmeter does not apply itself: a locally configured hook or an operator does. */
 final class ExternalStep {
-  
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final TrialContext context;

@@ -405,7 +405,7 @@ public final class FaultRun {
     }
     if (!run.isPending() && step.parameters().endsPause()) {
       steps.stream()
-          .filter(earlier -> earlier.getStep().hasImpact(ActionProperties.Impact.PAUSE))
+          .filter(earlier -> earlier.getStep().pausesTargets())
           .forEach(earlier -> earlier.recordEffectEnd(run.getBoundStep().targets()));
     }
     if (run.injectsFault()) {

@@ -1,20 +1,21 @@
 package org.lossmeter.controller.fault;
 
-import org.lossmeter.recording.observation.LoadObservation;
-import java.util.List;
-import org.lossmeter.settings.ReplicationMode;
-import java.util.HashSet;
-import org.lossmeter.control.BoundStep;
-import java.util.TreeMap;
-import org.lossmeter.controller.TrialContext;
 import java.time.Duration;
-import java.util.Set;
-import org.lossmeter.recording.observation.LoadInterval;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.control.BoundStep;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.recording.observation.LoadInterval;
+import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.rules.trial.LoadRules;
-import org.lossmeter.controller.async.Futures;
+import org.lossmeter.settings.ReplicationMode;
+
 /**
  * Runs a hook that obstructs replication, and observes its effect while that lasts: each replica
  * behind the affected links or appliers must fall behind.
@@ -43,8 +44,12 @@ final class HookedLag {
     return Futures.runSequence(
         () -> probe.measureBaseline().thenAccept(lags -> baseline = lags),
         () -> new ClusterHooks(context).applyStep(bound),
-        () -> context.workers().observeLoad()
-            .thenCompose(start -> context.timers().repeatUntil(POLL_INTERVAL, () -> observeLag(start))));
+        () ->
+            context
+                .workers()
+                .observeLoad()
+                .thenCompose(
+                    start -> context.timers().repeatUntil(POLL_INTERVAL, () -> observeLag(start))));
   }
 
   List<StepEffect> listEffects() {
@@ -55,7 +60,8 @@ final class HookedLag {
 
   /** Returns whether the observation is over. */
   private CompletableFuture<Boolean> observeLag(LoadObservation start) {
-    List<String> replicas = bound.targets().stream().flatMap(target -> listReplicas(target).stream()).toList();
+    List<String> replicas =
+        bound.targets().stream().flatMap(target -> listReplicas(target).stream()).toList();
     Map<String, Long> watched = new TreeMap<>(baseline);
     watched.keySet().retainAll(replicas);
     return probe
@@ -67,11 +73,14 @@ final class HookedLag {
               if (areCommitsWaiting(new LoadInterval(start, end))) {
                 laggingNodes.addAll(replicas);
               }
-              return laggingNodes.containsAll(replicas) || end.millis() - start.millis() > MAX_OBSERVATION_MILLIS;
+              return laggingNodes.containsAll(replicas)
+                  || end.millis() - start.millis() > MAX_OBSERVATION_MILLIS;
             });
   }
 
-  /** A primary whose commits wait for a replica may report a position that does not include them. */
+  /**
+   * A primary whose commits wait for a replica may report a position that does not include them.
+   */
   private boolean areCommitsWaiting(LoadInterval interval) {
     return context.plan().settings().replication().mode() != ReplicationMode.ASYNC
         && interval.countIncrease(LoadObservation::millis) >= LoadRules.MAX_IDLE_MILLIS

@@ -107,7 +107,9 @@ final class StepOperations implements StepDriver {
 
   CompletableFuture<Void> revertEffect() {
     lifted = true;
- if (getStep().isHooked()) { return new ClusterHooks(context).revertStep(bound); }
+    if (getStep().isHooked()) {
+      return new ClusterHooks(context).revertStep(bound);
+    }
     return stallsAppliers()
         ? Futures.awaitAll(applyStalls.stream().map(ApplyStall::endStall))
         : injector.revertStep(bound);
@@ -270,7 +272,8 @@ final class StepOperations implements StepDriver {
     return lag.runStep().thenRun(() -> observedEffects = lag.listEffects());
   }
 
-  @Override public CompletableFuture<Void> awaitDelay(Duration delay) {
+  @Override
+  public CompletableFuture<Void> awaitDelay(Duration delay) {
     return context.timers().awaitDelay(delay);
   }
 

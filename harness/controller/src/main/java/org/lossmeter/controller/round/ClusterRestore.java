@@ -49,8 +49,9 @@ final class ClusterRestore {
   private final Duration timeout;
   private final long startNanos;
 
- /** Null unless the cluster is an existing one. */
- private final @Nullable HookedRestore hookedRestore;
+  /** Null unless the cluster is an existing one. */
+  private final @Nullable HookedRestore hookedRestore;
+
   private @Nullable CompletableFuture<Void> latestAttempt;
 
   /**
@@ -83,7 +84,10 @@ final class ClusterRestore {
             .plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR)
             .truncatedTo(ChronoUnit.SECONDS);
     this.startNanos = context.timers().getNanos();
- this.hookedRestore = context.plan().settings().database().cluster() == null ? null : new HookedRestore(context, read.node(), listOtherNodes());
+    this.hookedRestore =
+        context.plan().settings().database().cluster() == null
+            ? null
+            : new HookedRestore(context, read.node(), listOtherNodes());
   }
 
   /** Completes once every other node is a replica that has caught up. */
@@ -197,7 +201,9 @@ final class ClusterRestore {
     String primary = read.node();
     return checkPrimary()
         .thenCompose(unused -> new StepInjector(context).prepareRestore(idPrefix, targets))
-        .thenCompose(unused -> hookedRestore == null ? restoreOwnNodes() : hookedRestore.restoreReplicas(timeout))
+        .thenCompose(
+            unused ->
+                hookedRestore == null ? restoreOwnNodes() : hookedRestore.restoreReplicas(timeout))
         .thenCompose(unused -> context.cluster().confirmReplication(primary));
   }
 

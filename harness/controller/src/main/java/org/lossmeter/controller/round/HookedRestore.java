@@ -1,16 +1,17 @@
 package org.lossmeter.controller.round;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
-import java.util.Objects;
-import org.lossmeter.controller.TrialContext;
 import java.time.Duration;
-import org.lossmeter.adapter.Position;
-import org.lossmeter.controller.fault.ClusterHooks;
-import org.lossmeter.controller.async.Futures;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.fault.ClusterHooks;
+
 /**
  * Restores an existing cluster. Its {@code restore} hook does all the work, and lossmeter only
  * confirms the result.
@@ -38,14 +39,18 @@ final class HookedRestore {
     CompletableFuture<Void> hook =
         hookSucceeded
             ? Futures.createCompleted()
-            : new ClusterHooks(context).restoreNodes(replicas, primary, timeout).thenRun(() -> hookSucceeded = true);
-    return hook.thenCompose(unused -> LagSample.takeSample(context, primary)).thenCompose(this::checkReplicas);
+            : new ClusterHooks(context)
+                .restoreNodes(replicas, primary, timeout)
+                .thenRun(() -> hookSucceeded = true);
+    return hook.thenCompose(unused -> LagSample.takeSample(context, primary))
+        .thenCompose(this::checkReplicas);
   }
 
   private CompletableFuture<Void> checkReplicas(LagSample sample) {
     NodeStatus source = sample.statuses().get(primary);
     if (source == null || !source.primary()) {
-      return CompletableFuture.failedFuture(new IOException(primary + " does not answer as the primary"));
+      return CompletableFuture.failedFuture(
+          new IOException(primary + " does not answer as the primary"));
     }
     Position position = Objects.requireNonNullElse(target, source.applied());
     target = position;
@@ -54,7 +59,8 @@ final class HookedRestore {
       if (status == null || status.primary() || status.applied().compareTo(position) < 0) {
         return CompletableFuture.failedFuture(
             new IOException(
-                "after the restore hook, %s is no replica that has caught up with %s".formatted(replica, primary)));
+                "after the restore hook, %s is no replica that has caught up with %s"
+                    .formatted(replica, primary)));
       }
     }
     return Futures.createCompleted();

@@ -1,6 +1,5 @@
 package org.lossmeter.coordinator.attempt;
 
-import org.lossmeter.settings.ClusterSteps;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.lossmeter.control.RestoreLimits;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.ClusterSteps;
 import org.lossmeter.settings.FailoverSettings;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.TrialSettings;
@@ -94,6 +94,9 @@ final class AttemptDeadline {
         .failover()
         .deadline()
         .plus(Objects.requireNonNullElse(step.duration(), Duration.ZERO))
-        .plus(BLOCKING_ACTIONS.contains(step.action()) || new ClusterSteps(settings).needsHook(step) ? BLOCKING_STEP_ALLOWANCE : Duration.ZERO);
+        .plus(
+            BLOCKING_ACTIONS.contains(step.action()) || new ClusterSteps(settings).needsHook(step)
+                ? BLOCKING_STEP_ALLOWANCE
+                : Duration.ZERO);
   }
 }

@@ -1,6 +1,5 @@
 package org.lossmeter.systemtests.trial;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
@@ -162,20 +162,30 @@ class AttachedClusterTest {
           signal:%d) kill -s "$LOSSMETER_SIGNAL" %d ;;
         esac
         """
-            .formatted(IntStream.range(0, 3).boxed()
-                .flatMap(index -> Stream.<Object>of(deployment.getPort(index), deployment.getPid(index))).toArray()));
-    try (RunningTrial trial = startTrial("fault.type=pause", "fault.count=2", "failover.deadline=60s")) {
+            .formatted(
+                IntStream.range(0, 3)
+                    .boxed()
+                    .flatMap(
+                        index ->
+                            Stream.<Object>of(deployment.getPort(index), deployment.getPid(index)))
+                    .toArray()));
+    try (RunningTrial trial =
+        startTrial("fault.type=pause", "fault.count=2", "failover.deadline=60s")) {
       trial.process.waitUntil(() -> !trial.process.getHandle().isAlive());
       JsonNode result = trial.readJson("result.json");
       String secondPrimary = result.at("/rounds/0/new_primary").asText();
 
       assertThat(result.get("rounds")).hasSize(2);
-      assertThat(result.get("reasons").toString()).doesNotContain("fault_missed", "restore_failed", "no_failover");
+      assertThat(result.get("reasons").toString())
+          .doesNotContain("fault_missed", "restore_failed", "no_failover");
       assertThat(Files.readAllLines(directory.resolve("actions")))
-          .containsSubsequence(
+          .startsWith(
               "signal stop database-3 database-3",
               "signal cont database-3 " + secondPrimary,
-              "restore  %s,database-3 %s".formatted(secondPrimary.equals("database-1") ? "database-2" : "database-1", secondPrimary),
+              "restore  %s,database-3 %s"
+                  .formatted(
+                      secondPrimary.equals("database-1") ? "database-2" : "database-1",
+                      secondPrimary),
               "signal stop %1$s %1$s".formatted(secondPrimary));
     }
   }
@@ -183,7 +193,8 @@ class AttachedClusterTest {
   @Test
   void actionWhoseHookDoesNothingIsMissed() throws IOException {
     writeHook("true");
-    try (RunningTrial trial = startTrial("fault.type=kill-9", "failover.detection_timeout=1s", "failover.deadline=2s")) {
+    try (RunningTrial trial =
+        startTrial("fault.type=kill-9", "failover.detection_timeout=1s", "failover.deadline=2s")) {
       assertThat(trial.awaitResult(5).get("reasons").toString()).contains("fault_missed");
     }
   }
@@ -193,7 +204,8 @@ class AttachedClusterTest {
     assertThat(hook.toFile().setExecutable(true)).isTrue();
   }
 
-  @Test void runsTheCleanupHookAfterAnInterruption() throws Exception {
+  @Test
+  void runsTheCleanupHookAfterAnInterruption() throws Exception {
     try (RunningTrial trial = startTrial("fault.type=none", "load.duration=5m")) {
       trial.process.awaitStderr("writing to");
       trial.process.interruptGroup();
@@ -258,7 +270,7 @@ class AttachedClusterTest {
   @ParameterizedTest
   @CsvSource({
     "fault.type=power-cut, power-cut (for step fault)",
-"fault.type=split-brain, link-stall (for step fault)",
+    "fault.type=split-brain, link-stall (for step fault)",
     "failover.manager=builtin, needs failover.manager",
     "database.settings.hz=10, excludes database.settings",
     "database.cluster=production, [staging]",

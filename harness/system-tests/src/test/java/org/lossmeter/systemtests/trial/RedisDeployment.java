@@ -67,9 +67,10 @@ final class RedisDeployment implements AutoCloseable {
 
   long getFirstPrimaryPid() {
     return getPid(0);
-}
+  }
 
- long getPid(int serverIndex) { return processes.get(serverIndex).pid();
+  long getPid(int serverIndex) {
+    return processes.get(serverIndex).pid();
   }
 
   Jedis connectToServer(int serverIndex) {

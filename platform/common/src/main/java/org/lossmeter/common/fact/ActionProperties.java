@@ -43,7 +43,7 @@ public record ActionProperties(Impact impact, Evidence evidence, boolean externa
     EXTRA_WRITES("extra writes offered"),
     PROMOTIONS("promotions"),
     STATE_CHANGES("targets with an observed change"),
- PROCESS_CHANGES("targets that went silent, returned or restarted");
+    PROCESS_CHANGES("targets that went silent, returned or restarted");
 
     private final String unit;
 

@@ -1,7 +1,7 @@
 package org.lossmeter.common.fact;
 
-import java.util.HashMap;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

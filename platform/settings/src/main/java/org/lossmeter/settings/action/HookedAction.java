@@ -1,17 +1,18 @@
 package org.lossmeter.settings.action;
 
-import java.util.List;
-import org.lossmeter.settings.ExpectedEffect;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.TreeMap;
-import org.lossmeter.common.fact.ActionProperties;
+import java.util.List;
 import java.util.Map;
-import org.lossmeter.settings.Action;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
-import com.fasterxml.jackson.annotation.JsonValue;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.ExpectedEffect;
+
 /**
  * An action on an existing cluster, which the hook in {@code clusters.NAME.actions} applies. The
  * hook's exit code is no evidence, so the action's effect must show in the nodes' replies.
@@ -86,6 +87,11 @@ public record HookedAction(@JsonValue FaultAction action) implements FaultAction
   @Override
   public boolean hasLastingEffect() {
     return action.hasLastingEffect();
+  }
+
+  @Override
+  public boolean endsPause() {
+    return action.endsPause();
   }
 
   @Override

@@ -49,9 +49,9 @@ public interface StepDriver {
   CompletableFuture<Void> runExternalStep(@Nullable String hook);
 
   /** Runs the hook of the step's {@link HookedAction}. */
- CompletableFuture<Void> runActionHook();
+  CompletableFuture<Void> runActionHook();
 
- CompletableFuture<Void> awaitDelay(Duration delay);
+  CompletableFuture<Void> awaitDelay(Duration delay);
 
   /** Waits for the step's {@code duration} at most, and sets the result as the remark. */
   CompletableFuture<Void> awaitPromotion();

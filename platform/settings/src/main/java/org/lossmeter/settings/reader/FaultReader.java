@@ -140,7 +140,10 @@ public final class FaultReader {
             .orElse(null);
     FaultSchedule schedule =
         readSchedule(
-            label, Objects.requireNonNullElse(varied, database.cluster() == null && (count > 1 || replayRound != null)), section);
+            label,
+            Objects.requireNonNullElse(
+                varied, database.cluster() == null && (count > 1 || replayRound != null)),
+            section);
     boolean requiresFailover =
         section.getBoolean(
             "fault.requires_failover", requiresFailover(label, schedule, database, failover));

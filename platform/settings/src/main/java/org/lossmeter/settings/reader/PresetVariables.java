@@ -76,7 +76,7 @@ final class PresetVariables {
     values.put(
         database.resolveType().appliesOnReceipt() ? "applies_on_receipt" : "separate_applier", "");
     // A hook's delay of a disk has no observable effect.
- if (database.resolveType().syncsRightAfterConfirming() && database.cluster() == null) {
+    if (database.resolveType().syncsRightAfterConfirming() && database.cluster() == null) {
       values.put("slow_sync", "50ms");
     }
     timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));

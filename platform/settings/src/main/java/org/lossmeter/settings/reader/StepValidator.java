@@ -1,14 +1,14 @@
 package org.lossmeter.settings.reader;
 
-import org.lossmeter.settings.action.HookedAction;
-import org.lossmeter.settings.ClusterSteps;
 import java.util.Collections;
 import java.util.List;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.ClusterSteps;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.HookedAction;
 import org.lossmeter.settings.action.StepCheck;
 
 /** Refuses steps that cannot take effect, or that mix up the system under test and the harness. */
@@ -17,13 +17,13 @@ final class StepValidator {
 
   private final TrialSettings settings;
   private final List<SourcedStep> sourcedSteps;
- private final ClusterSteps clusterSteps;
+  private final ClusterSteps clusterSteps;
 
   /** {@code sourcedSteps} lists the steps of the fault first, then those of the harness faults. */
   StepValidator(TrialSettings settings, List<SourcedStep> sourcedSteps) {
     this.settings = settings;
     this.sourcedSteps = sourcedSteps;
- this.clusterSteps = new ClusterSteps(settings);
+    this.clusterSteps = new ClusterSteps(settings);
   }
 
   void checkSteps() {
@@ -99,7 +99,9 @@ final class StepValidator {
     FaultStep step = check.step();
     check.requireThat(
         settings.database().endpoint() == null
-            || !step.affectsLinks() || !clusterSteps.hasOwnPart(step) || !(databaseTarget || databasePeer),
+            || !step.affectsLinks()
+            || !clusterSteps.hasOwnPart(step)
+            || !(databaseTarget || databasePeer),
         "with database.endpoint, the clients have no link to a database node");
     boolean applicable =
         HookedAction.ACTIONS.contains(step.action())
