@@ -1,4 +1,4 @@
-# The primary's site loses power. It returns after the promotion, which may need it as a replica.
+# The primary's site loses power. It returns if no node is promoted, or if acks need its replicas.
 - {name: fault, action: power-cut, target: primary-site, auto_restart: false}
 - {name: promotion, action: wait, until: promotion}
-- {name: restart, action: restart, target: "targets-of:fault"}
+- {name: restart, action: restart, target: "targets-of:fault"${acks_await_replica:-, unless: promotion}}

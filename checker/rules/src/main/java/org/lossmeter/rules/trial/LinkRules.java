@@ -28,7 +28,10 @@ record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> e
             peer ->
                 step.wasDown(target)
                     || step.wasDown(peer)
-                    || !(wasConnected(target, peer) || remainsDisconnected(target, peer)))
+                    || !(wasConnected(target, peer)
+                        || remainsDisconnected(target, peer)
+                        || mayUseSparedMember(target, peer, step.peers())
+                        || mayUseSparedMember(peer, target, step.targets())))
         .map(peer -> "the link between " + target + " and " + peer);
   }
 
@@ -68,6 +71,12 @@ record LinkRules(TrialFacts facts, StepObservation step, List<StepObservation> e
     List<String> targets = peers.contains(target) ? List.of(target) : listEquivalents(target);
     return targets.stream()
         .anyMatch(first -> peers.stream().anyMatch(second -> step.hasConnection(first, second)));
+  }
+
+  /** A client connects to one member of a store, which need not be among {@code memberSide}. */
+  private boolean mayUseSparedMember(String client, String member, List<String> memberSide) {
+    List<String> members = listEquivalents(member);
+    return !members.contains(client) && !memberSide.containsAll(members);
   }
 
   /** A connection to one member of a store stands for those to the others. */

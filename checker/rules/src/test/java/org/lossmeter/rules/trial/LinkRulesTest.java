@@ -66,6 +66,18 @@ class LinkRulesTest {
   }
 
   @Test
+  void nodeMayUseAStoreMemberThatTheStepSpares() {
+    assertThat(listMisses(createLinkStep(PRIMARY, List.of(REPLICA, "store-1"), HELD))).isEmpty();
+    assertThat(
+            listMisses(
+                createLinkStep(
+                    "store-1",
+                    List.of(PRIMARY, "store-2"),
+                    new StepEffect("store-1", "store-2", 1))))
+        .isEmpty();
+  }
+
+  @Test
   void connectionToOneStoreMemberStandsForAll() {
     List<String> peers = List.of(REPLICA, "store-1", "store-2");
 
