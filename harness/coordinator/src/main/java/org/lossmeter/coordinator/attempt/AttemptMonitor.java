@@ -189,6 +189,7 @@ final class AttemptMonitor {
 
   /** A change on the controller's agent ends the wait early. */
   private void awaitNextPoll() throws InterruptedException {
+    Thread.sleep(context.fleet().computePollDelay().toMillis());
     Long newCount =
         !supervisor.isControllerMissing()
             ? agents.awaitChange(getControllerAgent(), changeCount)

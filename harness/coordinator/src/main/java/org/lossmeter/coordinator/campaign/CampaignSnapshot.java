@@ -44,7 +44,7 @@ public record CampaignSnapshot(
     List<String> problems) {
 
   public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
-    return read(campaignDirectory, hasCoordinator(campaignDirectory));
+    return read(campaignDirectory, hasCoordinator(campaignDirectory), Set.of());
   }
 
   /** Must not be called by the coordinator itself; see {@link OutputLock#isLocked}. */
@@ -53,15 +53,23 @@ public record CampaignSnapshot(
         && OutputLock.isLocked(campaignDirectory);
   }
 
-  /** Does not probe the lock, so the coordinator itself may call it. */
-  public static CampaignSnapshot read(Path campaignDirectory, boolean running) throws IOException {
+  /**
+   * Does not probe the lock, so the coordinator itself may call it.
+   *
+   * @param skippedDirectories attempts that are left out unless they have a recording by now
+   */
+  public static CampaignSnapshot read(
+      Path campaignDirectory, boolean running, Set<String> skippedDirectories) throws IOException {
     CampaignResult published = CampaignFiles.read(campaignDirectory);
     Collector collector = new Collector(campaignDirectory, published, running);
     for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
       collector.problems.add(name + ": progress.json shows findings, but their files are missing");
     }
     for (String directory : listOpenDirectories(campaignDirectory, published)) {
-      collector.addDirectory(directory);
+      if (!skippedDirectories.contains(directory)
+          || TrialFiles.hasOutcome(campaignDirectory.resolve(directory))) {
+        collector.addDirectory(directory);
+      }
     }
     List<TrialSummary> trials = List.copyOf(collector.trialsById.values());
     CampaignResult result =

@@ -46,6 +46,12 @@ public final class Fleet implements Closeable {
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
   private static final int EVENT_LOOP_THREADS = 2;
 
+  /** The attempts that are polled each second; see journal/fleet-scale.md. */
+  private static final int MAX_POLLS_PER_SECOND = 150;
+
+  /** Far below the time after which the agents stop an attempt for lack of contact. */
+  private static final long MAX_POLL_DELAY_MILLIS = 9_000;
+
   private final FleetOptions options;
   private final Consumer<String> log;
   private final Membership membership;
@@ -243,6 +249,14 @@ public final class Fleet implements Closeable {
 
   public SlowMachines getSlowMachines() {
     return slowMachines;
+  }
+
+  /**
+   * Returns what each attempt adds to its second between two polls, so that their total is bounded.
+   */
+  public Duration computePollDelay() {
+    long intervalMillis = 1_000L * reservations.countReservations() / MAX_POLLS_PER_SECOND;
+    return Duration.ofMillis(Math.max(0, Math.min(MAX_POLL_DELAY_MILLIS, intervalMillis - 1_000)));
   }
 
   /** Withholds new trials from a machine that failed an attempt, for longer each time. */

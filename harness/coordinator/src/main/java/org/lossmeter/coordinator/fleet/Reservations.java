@@ -33,6 +33,7 @@ public final class Reservations {
 
   private final Map<Endpoint, Double> peakUtilizations = new HashMap<>();
   private NetworkCapacity network;
+  private int reservationCount;
 
   public Reservations(NetworkCapacity network) {
     this.network = network;
@@ -71,6 +72,10 @@ public final class Reservations {
     network = newNetwork;
   }
 
+  synchronized int countReservations() {
+    return reservationCount;
+  }
+
   synchronized boolean isIdle(Endpoint agent) {
     MachineLoad machine = machines.get(agent);
     return machine == null || machine.isIdle();
@@ -84,6 +89,7 @@ public final class Reservations {
   public synchronized Runnable reserveResources(Placement placement) {
     Map<Endpoint, Resources> amounts = placement.sumResourcesByAgent();
     amounts.keySet().retainAll(machines.keySet());
+    reservationCount++;
     amounts.forEach(
         (agent, amount) ->
             machines.computeIfPresent(
@@ -127,6 +133,7 @@ public final class Reservations {
   }
 
   private synchronized void releaseResources(Map<Endpoint, Resources> amounts) {
+    reservationCount--;
     amounts.forEach(
         (agent, amount) ->
             machines.computeIfPresent(

@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
@@ -40,7 +42,15 @@ public record StatusReading(
     }
     // Read first, the progress never counts a trial that the snapshot lacks.
     CampaignProgress progress = CampaignProgress.readFrom(directory).orElse(null);
-    CampaignSnapshot snapshot = CampaignSnapshot.read(directory, running);
+    // The coordinator has judged these rounds, and judging hundreds of attempts again takes
+    // minutes.
+    Set<String> directoriesWithoutFindings = new HashSet<>();
+    if (running && progress != null) {
+      directoriesWithoutFindings.addAll(progress.runningAttempts().keySet());
+      directoriesWithoutFindings.removeAll(progress.findings().keySet());
+    }
+    CampaignSnapshot snapshot =
+        CampaignSnapshot.read(directory, running, directoriesWithoutFindings);
     return Optional.of(
         new StatusReading(snapshot, progress, snapshot.listMissingEvidence(directory)));
   }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +35,14 @@ class ManyAgentsTest {
   private static final long MONITORING_MILLIS = AGENT_COUNT * 20L;
 
   @TempDir Path directory;
+  private final ExecutorService executor = Executors.newFixedThreadPool(4);
   private long phaseStartNanos;
   private long phaseStartCpuNanos;
+
+  @AfterEach
+  void stopThreads() {
+    executor.shutdownNow();
+  }
 
   @Test
   void runsManyTrialsAtOnceAndCountsEachOnce() throws Exception {
@@ -51,8 +62,18 @@ class ManyAgentsTest {
       printStatusTime(fixture);
 
       // The first trial ends last, so that the coordinator is still alive to be measured.
+      List<Future<?>> finishes = new ArrayList<>();
       for (int index = 1; index < TRIAL_COUNT; index++) {
-        fleet.awaitControllers(index + 1).get(index).finishAttempt(0);
+        SimulatedController controller = fleet.awaitControllers(index + 1).get(index);
+        finishes.add(
+            executor.submit(
+                () -> {
+                  controller.finishAttempt(0);
+                  return null;
+                }));
+      }
+      for (Future<?> finish : finishes) {
+        finish.get();
       }
       campaign.awaitStderr("[" + (TRIAL_COUNT - 1) + "/");
       printPhase("collection", campaign);
