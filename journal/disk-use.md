@@ -72,3 +72,12 @@ that stores all of 200 million needs about 19.4 GB, and misses the target of 17.
 The model now counts the distinct keys of a segment and the distinct clients of a batch under their skew. A full trial reserves
 21.1 GB: 9% above that worst case, but up to 32% above a fault whose outages discard a fifth of the writes. We did not discount
 those writes, because a failover that is faster than planned would then fill the disk.
+
+## Large payloads
+
+With 16 KB payloads a trial used 15.2 GB where 10.4 were reserved. We suspected a third copy of each row. It was the row count: a trial of
+three rounds at 300 writes/s, on a busy machine, took the modelled 31.7 KB per row and node, but stored 22,420 rows instead of 10,800. Its
+reads and restores had stretched the load from 36 s to 77 s. Redis behaved alike, with 27,489 writes.
+
+Doubling every trial's rounds would make a night's trial outgrow 24 GiB, so the factor rises from 1 to 2 with the mean payload, up to 4 KB. It
+rests on those two ratios, 1.46 and 2.08, and is no limit: rounds that are slower still can fill a disk, which ends the attempt as `harness_failed`.

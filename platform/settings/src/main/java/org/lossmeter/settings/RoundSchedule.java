@@ -18,6 +18,11 @@ public record RoundSchedule(TrialSettings settings) {
   private static final long MIN_STEADY_MILLIS = 1_000;
   private static final long MAX_STEADY_MILLIS = 5_000;
 
+  private static final long MAX_WARM_UP_SECONDS = 20;
+
+  /** The warm-up takes at most this fraction of the load. */
+  private static final int WARM_UP_DIVISOR = 20;
+
   /** A round is delayed by up to this fraction of the interval between rounds. */
   private static final int JITTER_DIVISOR = 10;
 
@@ -49,7 +54,7 @@ public record RoundSchedule(TrialSettings settings) {
     if (round == 1 && (fault.count() == 1 || fault.at() != null)) {
       return settings.computeFaultOffset();
     }
-    Duration first = Objects.requireNonNullElse(fault.at(), computeSteadyTime());
+    Duration first = Objects.requireNonNullElse(fault.at(), computeWarmUp().plus(computeSteadyTime()));
     long intervalMillis =
         Math.max(0, settings.load().computeDuration().minus(first).toMillis() / fault.count());
     long jitterMillis =
@@ -112,10 +117,21 @@ public record RoundSchedule(TrialSettings settings) {
 
   /** Returns {@code loadDuration}, or the probable length of several rounds if that is longer. */
   public Duration coverRounds(Duration loadDuration) {
+    return coverRounds(loadDuration, 1);
+  }
+
+  /** Like {@link #coverRounds(Duration)}, for rounds that take {@code slowdown} times as long. */
+  public Duration coverRounds(Duration loadDuration, double slowdown) {
     int count = settings.fault().count();
     return count == 1
         ? loadDuration
-        : Collections.max(List.of(loadDuration, estimateRoundDuration().multipliedBy(count)));
+        : Collections.max(List.of(loadDuration, Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * slowdown)).multipliedBy(count)));
+  }
+
+  /** The load before the first round's steady time, in which the processes compile their code. */
+  private Duration computeWarmUp() {
+    return Duration.ofSeconds(
+        Math.min(MAX_WARM_UP_SECONDS, settings.load().computeDuration().toSeconds() / WARM_UP_DIVISOR));
   }
 
   private Stream<List<FaultStep>> streamSampleRounds() {

@@ -29,6 +29,16 @@ class RoundScheduleTest {
     assertThat(schedule.estimateWriteCount()).isEqualTo(180_000_000);
   }
 
+  /** The steady time is 1 to 5 s, and a round is delayed by up to a tenth of the interval. */
+  @ParameterizedTest
+  @CsvSource({"load.duration=3333s, 25, 28", "load.duration=100s, 6, 7", "fault.at=2s, 2, 2"})
+  void firstRoundFollowsAWarmUpUnlessItsTimeIsSet(String setting, long minSeconds, long maxSeconds) {
+    RoundSchedule schedule =
+        new RoundSchedule(loadOverrides("load.duration=60s", setting, "fault.count=120"));
+
+    assertThat(schedule.computeOffset(1).toSeconds()).isBetween(minSeconds, maxSeconds);
+  }
+
   /** Rounds of eight steps took 6.1 KB each with 2 workers, and 31 bytes per further one. */
   @ParameterizedTest
   @CsvSource({"2, 6100, 520", "30, 7000, 520", "1000, 37000, 143"})

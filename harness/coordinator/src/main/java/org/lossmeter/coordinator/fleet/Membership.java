@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.fleet;
 
+import java.util.Objects;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -83,7 +84,7 @@ final class Membership {
     Set<Endpoint> listed = Set.copyOf(agents);
     for (Endpoint agent : List.copyOf(candidates.keySet())) {
       if (!listed.contains(agent)) {
-        Machine machine = candidates.remove(agent).machine;
+        Machine machine = Objects.requireNonNull(candidates.remove(agent)).machine;
         if (!members.containsKey(agent)) {
           machine.getClient().close();
         }

@@ -34,6 +34,12 @@ public final class ResourceModel {
   /** The share of a database node's estimated CPU that goes into serving clients. */
   private static final double PRIMARY_SHARE = 0.8;
 
+  /**
+   * The load goes on while a round reads and restores, and those take longer with large rows. From
+   * this mean payload on, the disk holds the writes of rounds of twice the estimated length.
+   */
+  private static final double LARGE_PAYLOAD_BYTES = 4_096;
+
   private ResourceModel() {}
 
   public static TrialDemand estimateDemand(TrialSettings settings) {
@@ -46,12 +52,10 @@ public final class ResourceModel {
     LoadSettings load = settings.load();
     RoundSchedule schedule = new RoundSchedule(settings);
     // Rounds may prolong the load beyond its configured length.
-    TrialSettings prolonged =
-        settings.withLoad(load.withDuration(schedule.coverRounds(load.computeDuration())));
-    ResourceEstimate node =
-        settings.database().cluster() != null
-            ? new ResourceEstimate(0, 0, 0)
-            : Adapters.find(settings.database().type()).estimateNodeResources(prolonged);
+    ResourceEstimate node = estimateNode(settings, schedule.coverRounds(load.computeDuration()));
+    double roundSlowdown = 1 + Math.min(1, load.computeMeanPayloadBytes() / LARGE_PAYLOAD_BYTES);
+    long nodeDiskBytes =
+        estimateNode(settings, schedule.coverRounds(load.computeDuration(), roundSlowdown)).diskBytes();
     long writeCount = schedule.estimateWriteCount();
     long workerMillicores =
         Math.round(WORKER_MICROS_PER_WRITE * load.getPeakRate() / load.workers() / 1e3);
@@ -69,7 +73,7 @@ public final class ResourceModel {
       long writeDiskBytes =
           switch (role) {
             case DATABASE ->
-                node.diskBytes() + settings.database().resolveSizes().preallocatedBytes();
+                nodeDiskBytes + settings.database().resolveSizes().preallocatedBytes();
             case LEDGER -> Math.round(writeCount * estimateLedgerBytesPerWrite(settings));
             case WORKER, FAILOVER_MANAGER, CONTROLLER -> 0;
           };
@@ -120,6 +124,13 @@ public final class ResourceModel {
       total = total.plus(process.resources());
     }
     return total;
+  }
+
+  private static ResourceEstimate estimateNode(TrialSettings settings, Duration loadDuration) {
+    return settings.database().cluster() != null
+        ? new ResourceEstimate(0, 0, 0)
+        : Adapters.find(settings.database().type())
+            .estimateNodeResources(settings.withLoad(settings.load().withDuration(loadDuration)));
   }
 
   /** In each batch, a worker appends one entry with a record for each client that got replies. */
