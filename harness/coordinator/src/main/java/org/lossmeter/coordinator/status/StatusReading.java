@@ -1,5 +1,8 @@
 package org.lossmeter.coordinator.status;
 
+import java.util.stream.Collectors;
+import org.lossmeter.coordinator.attempt.JsonFiles;
+import org.lossmeter.coordinator.campaign.CampaignManifests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,17 +45,28 @@ public record StatusReading(
     }
     // Read first, the progress never counts a trial that the snapshot lacks.
     CampaignProgress progress = CampaignProgress.readFrom(directory).orElse(null);
-    // The coordinator has judged these rounds, and judging hundreds of attempts again takes
-    // minutes.
-    Set<String> directoriesWithoutFindings = new HashSet<>();
-    if (running && progress != null) {
-      directoriesWithoutFindings.addAll(progress.runningAttempts().keySet());
-      directoriesWithoutFindings.removeAll(progress.findings().keySet());
-    }
-    CampaignSnapshot snapshot =
-        CampaignSnapshot.read(directory, running, directoriesWithoutFindings);
+    Set<String> skippedDirectories =
+        running && progress != null ? listAttemptsWithoutFindings(directory, progress) : Set.of();
+    CampaignSnapshot snapshot = CampaignSnapshot.read(directory, running, skippedDirectories);
     return Optional.of(
         new StatusReading(snapshot, progress, snapshot.listMissingEvidence(directory)));
+  }
+
+  /**
+   * Returns the directories of the running attempts in which the coordinator has found nothing.
+   * Judging hundreds of those again would take minutes. The manifest has a loss before the progress.
+   */
+  private static Set<String> listAttemptsWithoutFindings(Path directory, CampaignProgress progress) throws IOException {
+    Set<String> trialIdsWithFindings =
+        JsonFiles.readIfExists(directory.resolve(CampaignManifests.FILE_NAME), CampaignManifest.class).stream()
+            .flatMap(manifest -> manifest.findings().values().stream())
+            .map(CampaignManifest.Finding::trialId)
+            .collect(Collectors.toSet());
+    return progress.attempts().stream()
+        .filter(attempt -> !trialIdsWithFindings.contains(attempt.trialId()))
+        .map(attempt -> attempt.directory())
+        .filter(name -> !progress.findings().containsKey(name))
+        .collect(Collectors.toSet());
   }
 
   public State decideState() {
