@@ -54,7 +54,8 @@ public record RoundSchedule(TrialSettings settings) {
     if (round == 1 && (fault.count() == 1 || fault.at() != null)) {
       return settings.computeFaultOffset();
     }
-    Duration first = Objects.requireNonNullElse(fault.at(), computeWarmUp().plus(computeSteadyTime()));
+    Duration first =
+        Objects.requireNonNullElse(fault.at(), computeWarmUp().plus(computeSteadyTime()));
     long intervalMillis =
         Math.max(0, settings.load().computeDuration().minus(first).toMillis() / fault.count());
     long jitterMillis =
@@ -125,13 +126,18 @@ public record RoundSchedule(TrialSettings settings) {
     int count = settings.fault().count();
     return count == 1
         ? loadDuration
-        : Collections.max(List.of(loadDuration, Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * slowdown)).multipliedBy(count)));
+        : Collections.max(
+            List.of(
+                loadDuration,
+                Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * slowdown))
+                    .multipliedBy(count)));
   }
 
   /** The load before the first round's steady time, in which the processes compile their code. */
   private Duration computeWarmUp() {
     return Duration.ofSeconds(
-        Math.min(MAX_WARM_UP_SECONDS, settings.load().computeDuration().toSeconds() / WARM_UP_DIVISOR));
+        Math.min(
+            MAX_WARM_UP_SECONDS, settings.load().computeDuration().toSeconds() / WARM_UP_DIVISOR));
   }
 
   private Stream<List<FaultStep>> streamSampleRounds() {

@@ -32,7 +32,8 @@ class RoundScheduleTest {
   /** The steady time is 1 to 5 s, and a round is delayed by up to a tenth of the interval. */
   @ParameterizedTest
   @CsvSource({"load.duration=3333s, 25, 28", "load.duration=100s, 6, 7", "fault.at=2s, 2, 2"})
-  void firstRoundFollowsAWarmUpUnlessItsTimeIsSet(String setting, long minSeconds, long maxSeconds) {
+  void firstRoundFollowsAWarmUpUnlessItsTimeIsSet(
+      String setting, long minSeconds, long maxSeconds) {
     RoundSchedule schedule =
         new RoundSchedule(loadOverrides("load.duration=60s", setting, "fault.count=120"));
 

@@ -55,7 +55,8 @@ public final class ResourceModel {
     ResourceEstimate node = estimateNode(settings, schedule.coverRounds(load.computeDuration()));
     double roundSlowdown = 1 + Math.min(1, load.computeMeanPayloadBytes() / LARGE_PAYLOAD_BYTES);
     long nodeDiskBytes =
-        estimateNode(settings, schedule.coverRounds(load.computeDuration(), roundSlowdown)).diskBytes();
+        estimateNode(settings, schedule.coverRounds(load.computeDuration(), roundSlowdown))
+            .diskBytes();
     long writeCount = schedule.estimateWriteCount();
     long workerMillicores =
         Math.round(WORKER_MICROS_PER_WRITE * load.getPeakRate() / load.workers() / 1e3);
@@ -72,8 +73,7 @@ public final class ResourceModel {
           };
       long writeDiskBytes =
           switch (role) {
-            case DATABASE ->
-                nodeDiskBytes + settings.database().resolveSizes().preallocatedBytes();
+            case DATABASE -> nodeDiskBytes + settings.database().resolveSizes().preallocatedBytes();
             case LEDGER -> Math.round(writeCount * estimateLedgerBytesPerWrite(settings));
             case WORKER, FAILOVER_MANAGER, CONTROLLER -> 0;
           };

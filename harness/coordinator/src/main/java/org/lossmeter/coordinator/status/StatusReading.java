@@ -1,20 +1,19 @@
 package org.lossmeter.coordinator.status;
 
-import java.util.stream.Collectors;
-import org.lossmeter.coordinator.attempt.JsonFiles;
-import org.lossmeter.coordinator.campaign.CampaignManifests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.coordinator.attempt.JsonFiles;
+import org.lossmeter.coordinator.campaign.CampaignManifests;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.KnownFindings;
@@ -54,11 +53,15 @@ public record StatusReading(
 
   /**
    * Returns the directories of the running attempts in which the coordinator has found nothing.
-   * Judging hundreds of those again would take minutes. The manifest has a loss before the progress.
+   * Judging hundreds of those again would take minutes. The manifest has a loss before the
+   * progress.
    */
-  private static Set<String> listAttemptsWithoutFindings(Path directory, CampaignProgress progress) throws IOException {
+  private static Set<String> listAttemptsWithoutFindings(Path directory, CampaignProgress progress)
+      throws IOException {
     Set<String> trialIdsWithFindings =
-        JsonFiles.readIfExists(directory.resolve(CampaignManifests.FILE_NAME), CampaignManifest.class).stream()
+        JsonFiles.readIfExists(
+                directory.resolve(CampaignManifests.FILE_NAME), CampaignManifest.class)
+            .stream()
             .flatMap(manifest -> manifest.findings().values().stream())
             .map(CampaignManifest.Finding::trialId)
             .collect(Collectors.toSet());

@@ -22,7 +22,8 @@ class ResourceModelTest {
             "failover.detection_timeout=2s");
 
     Resources reserved =
-        ResourceModel.sumResources(ResourceModel.listProcesses(SettingsLoader.load(null, overrides, 2)));
+        ResourceModel.sumResources(
+            ResourceModel.listProcesses(SettingsLoader.load(null, overrides, 2)));
 
     assertThat(reserved.diskBytes()).isBetween(2_133_000_000L, 3_000_000_000L);
   }
