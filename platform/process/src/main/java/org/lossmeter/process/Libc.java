@@ -51,6 +51,8 @@ public final class Libc {
   public static native int ppoll(
       Pointer descriptors, long count, Pointer timeout, @Nullable Pointer signalMask);
 
+  public static native int syncfs(int descriptor);
+
   public static native int unshare(int flags);
 
   public static native int mount(

@@ -36,6 +36,11 @@ final class Caller {
     return Files.exists(Path.of("/proc/" + AGENT_PID + "/task/" + threadId));
   }
 
+  /** An exiting thread gives up its descriptor table before it waits for any file to close. */
+  static boolean hasAgentExited() {
+    return new Caller((int) AGENT_PID).readStatusField("FDSize").equals("0");
+  }
+
   boolean isParked() {
     return parked;
   }

@@ -45,10 +45,15 @@ final class RequestHandler {
   private static final int FALLOCATE = 43;
 
   /**
-   * ASYNC_READ, BIG_WRITES, PARALLEL_DIROPS and MAX_PAGES. Without WRITEBACK_CACHE, each write
-   * arrives before its call returns. Without ASYNC_DIO, an FSYNC follows each write with O_DSYNC.
+   * ASYNC_READ, BIG_WRITES, PARALLEL_DIROPS and MAX_PAGES. Without ASYNC_DIO, an FSYNC follows each
+   * write with O_DSYNC.
    */
   private static final int FEATURES = 1 | 1 << 5 | 1 << 18 | 1 << 22;
+
+  private static final int WRITEBACK_CACHE = 1 << 16;
+
+  /** That of ext4 at 100 Hz. In write-back mode, an fsync sends a changed time as a SETATTR. */
+  private static final int TIME_GRANULARITY_NANOS = 10_000_000;
 
   private static final int FATTR_MODE = 1;
   private static final int FATTR_UID = 1 << 1;
@@ -68,6 +73,7 @@ final class RequestHandler {
   private final SyncQueue syncs;
   private final StorageControl faults;
   private final FileTree tree;
+  private final int features;
   private final Map<Long, List<Map.Entry<String, Inode>>> listingsByHandle = new HashMap<>();
   private long lastHandle;
 
@@ -76,13 +82,15 @@ final class RequestHandler {
       FileContents contents,
       WriteCache cache,
       SyncQueue syncs,
-      StorageControl faults)
+      StorageControl faults,
+      Volume.WriteMode writeMode)
       throws IOException {
     this.mount = mount;
     this.contents = contents;
     this.cache = cache;
     this.syncs = syncs;
     this.faults = faults;
+    this.features = FEATURES | (writeMode == Volume.WriteMode.WRITE_BACK ? WRITEBACK_CACHE : 0);
     this.tree = new FileTree(contents, cache);
   }
 
@@ -259,14 +267,13 @@ final class RequestHandler {
     reply.putInt(BLOCK_BYTES).putInt(FileTree.MAX_NAME_BYTES).putInt(BLOCK_BYTES).put(new byte[28]);
   }
 
-  private static void putFeatures(ByteBuffer body, ByteBuffer reply) {
+  private void putFeatures(ByteBuffer body, ByteBuffer reply) {
     int maxReadahead = body.getInt(8);
     short maxBackgroundCount = 64;
     short congestionThreshold = 48;
-    int timeGranularityNanos = 1_000_000;
-    reply.putInt(7).putInt(31).putInt(maxReadahead).putInt(FEATURES & body.getInt(12));
+    reply.putInt(7).putInt(31).putInt(maxReadahead).putInt(features & body.getInt(12));
     reply.putShort(maxBackgroundCount).putShort(congestionThreshold);
-    reply.putInt(FuseMount.MAX_TRANSFER_BYTES).putInt(timeGranularityNanos);
+    reply.putInt(FuseMount.MAX_TRANSFER_BYTES).putInt(TIME_GRANULARITY_NANOS);
     reply.putShort((short) (FuseMount.MAX_TRANSFER_BYTES / Libc.getpagesize())).put(new byte[34]);
   }
 

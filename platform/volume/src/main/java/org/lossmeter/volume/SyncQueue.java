@@ -14,9 +14,10 @@ import org.lossmeter.storage.StorageControl;
  */
 final class SyncQueue {
   /**
-   * The duration of a healthy sync. A faster disk would hide losses; see journal/fuse-volume.md.
+   * The duration of a healthy sync, which is about that of a local SSD. An instant one would never
+   * be interrupted by a power cut; see journal/fuse-volume.md.
    */
-  private static final long SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long SYNC_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
 
   /** The interval at which a sync that a fault holds is checked. */
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class Volume implements AutoCloseable {
   private static final boolean IS_ROOT = Libc.geteuid() == 0;
   private static final long REPLY_TIMEOUT_SECONDS = 60;
+  private static final long FLUSH_INTERVAL_SECONDS = 1;
+  private static final int O_RDONLY_CLOEXEC = 02000000;
 
   /** A wrapper's parent-death signal would come at the exit of the thread that started it. */
   private static final List<String> USER_NAMESPACE_PREFIX =
@@ -53,13 +55,29 @@ public final class Volume implements AutoCloseable {
           "--enable-native-access=ALL-UNNAMED");
 
   /**
-   * The shared memory that a volume reads.
+   * The shared memory that a volume reads, and its mode.
    *
    * @param faultDirectory the directory of its {@code StorageControl}
    * @param supplyDirectory the directory of its {@code PowerSupply}
    * @param nodeNumber its number in that supply
    */
-  public record Controls(Path faultDirectory, Path supplyDirectory, int nodeNumber) {}
+  public record Controls(
+      Path faultDirectory, Path supplyDirectory, int nodeNumber, WriteMode writeMode) {
+    public Controls(Path faultDirectory, Path supplyDirectory, int nodeNumber) {
+      this(faultDirectory, supplyDirectory, nodeNumber, WriteMode.WRITE_BACK);
+    }
+  }
+
+  /** When a buffered write reaches the volume. */
+  public enum WriteMode {
+    /** At the file's next fsync or close, or within a second. Until then, the kernel holds it. */
+    WRITE_BACK,
+    /**
+     * Before its call returns, so that it can be refused or torn. That round trip limits a thread
+     * to about 10,000 writes a second; see journal/fuse-volume.md.
+     */
+    WRITE_THROUGH
+  }
 
   private final Process process;
   private final Path mountPoint;
@@ -96,7 +114,8 @@ public final class Volume implements AutoCloseable {
             mountPoint.toAbsolutePath().toString(),
             controls.faultDirectory().toAbsolutePath().toString(),
             controls.supplyDirectory().toAbsolutePath().toString(),
-            Integer.toString(controls.nodeNumber())));
+            Integer.toString(controls.nodeNumber()),
+            controls.writeMode().name()));
     ProcessBuilder builder =
         new ProcessBuilder(wrapper.apply(command))
             .directory(backingDirectory.toFile())
@@ -105,7 +124,37 @@ public final class Volume implements AutoCloseable {
     Volume volume = new Volume(builder.start(), mountPoint.toAbsolutePath());
     volume.mountThreadId = volume.readReply()[0];
     volume.process.onExit().thenRunAsync(volume::logFailure, BlockingTasks.EXECUTOR);
+    if (controls.writeMode() == WriteMode.WRITE_BACK) {
+      BlockingTasks.EXECUTOR.execute(volume::flushPagesUntilExit);
+    }
     return volume;
+  }
+
+  /** The kernel's own writeback would take 30 s, before those of the {@link WriteCache} begin. */
+  private void flushPagesUntilExit() {
+    try {
+      while (!process.waitFor(FLUSH_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
+        flushPages();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Sends the kernel's dirty pages to the volume, which makes none of them durable. It does nothing
+   * if a power cut or the volume's exit has ended the mount.
+   */
+  private void flushPages() {
+    int descriptor = Libc.open(resolveRoot("/proc/" + mountThreadId).toString(), O_RDONLY_CLOEXEC);
+    if (descriptor >= 0) {
+      Libc.syncfs(descriptor);
+      Libc.close(descriptor);
+    }
+  }
+
+  private Path resolveRoot(String mountThreadDirectory) {
+    return Path.of(mountThreadDirectory, "root", mountPoint.toString());
   }
 
   private static String formatAbsoluteClassPath() {
@@ -119,7 +168,7 @@ public final class Volume implements AutoCloseable {
    * while the volume has no power.
    */
   public Path getLocalPath() throws IOException {
-    Path root = Path.of(getMountThreadDirectory(), "root", mountPoint.toString());
+    Path root = resolveRoot(getMountThreadDirectory());
     // Until its first GETATTR, the root belongs to user 0, whom a user namespace may not map.
     Files.size(root);
     return root;
@@ -140,6 +189,7 @@ public final class Volume implements AutoCloseable {
 
   /** Makes every change so far durable. */
   public void syncFiles() throws IOException {
+    flushPages();
     runCommand(VolumeMain.SYNC_COMMAND);
   }
 

@@ -41,6 +41,7 @@ final class VolumeMain {
   private final StorageControl faults;
   private final PowerSupply supply;
   private final int nodeNumber;
+  private final Volume.WriteMode writeMode;
   private final SyncQueue syncs;
   private RequestHandler handler;
 
@@ -49,8 +50,9 @@ final class VolumeMain {
     faults = new StorageControl(Path.of(arguments[1]));
     supply = new PowerSupply(Path.of(arguments[2]));
     nodeNumber = Integer.parseInt(arguments[3]);
+    writeMode = Volume.WriteMode.valueOf(arguments[4]);
     syncs = new SyncQueue(mount, cache, faults, () -> supply.hasPower(nodeNumber));
-    handler = new RequestHandler(mount, contents, cache, syncs, faults);
+    handler = new RequestHandler(mount, contents, cache, syncs, faults, writeMode);
   }
 
   /** Arguments: the mount point, then the fields of a {@link Volume.Controls}. */
@@ -63,7 +65,10 @@ final class VolumeMain {
     }
   }
 
-  /** Without power, requests stay in the kernel, where SIGKILL can end them. */
+  /**
+   * Without power, requests stay in the kernel, where SIGKILL can end them. It cannot end a wait for
+   * the writeback of a page, so a killed agent's thread may keep the standard input open.
+   */
   private void serveRequests() throws IOException {
     sendReply(mount.mountFilesystem());
     while (true) {
@@ -80,12 +85,20 @@ final class VolumeMain {
         boolean writesBack = !faults.isStalled() && !faults.isFailing();
         cache.writeBack(
             System.nanoTime() - (writesBack ? WriteCache.WRITEBACK_NANOS : Long.MAX_VALUE / 2));
-        FuseRequest request = mount.readRequest();
-        if (request != null) {
-          handler.handleRequest(request);
-        }
+        serveRequest();
+      } else if (Caller.hasAgentExited()) {
+        return;
       }
     }
+  }
+
+  /** Returns false if no request was waiting. */
+  private boolean serveRequest() throws IOException {
+    FuseRequest request = mount.readRequest();
+    if (request != null) {
+      handler.handleRequest(request);
+    }
+    return request != null;
   }
 
   /** Waits for a command, for a request if {@code readsRequests}, or for the timeout. */
@@ -106,6 +119,11 @@ final class VolumeMain {
   private String runCommand(String[] words) throws IOException {
     return switch (words[0]) {
       case SYNC_COMMAND -> {
+        // syncfs(2) may return while the dirty pages are still queued.
+        boolean served = true;
+        while (served) {
+          served = supply.hasPower(nodeNumber) && serveRequest();
+        }
         cache.markAllDurable();
         yield "";
       }
@@ -116,7 +134,7 @@ final class VolumeMain {
             cache.discardChanges(
                 words[0].equals(TEAR_COMMAND) ? new Random(Long.parseLong(words[1])) : null);
         contents.closeChannels();
-        handler = new RequestHandler(mount, contents, cache, syncs, faults);
+        handler = new RequestHandler(mount, contents, cache, syncs, faults, writeMode);
         yield mount.mountFilesystem() + " " + discarded.byteCount() + " " + discarded.tornCount();
       }
       case PARK_COMMAND -> Boolean.toString(new Caller(Integer.parseInt(words[1])).parkThread());

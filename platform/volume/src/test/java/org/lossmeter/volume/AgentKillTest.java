@@ -1,5 +1,7 @@
 package org.lossmeter.volume;
 
+import org.lossmeter.process.BlockingTasks;
+import java.io.FileOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
@@ -39,6 +41,7 @@ class AgentKillTest {
       await().forever().until(() -> faults.getAffectedCount() == 2);
       processes.addAll(agent.descendants().toList());
       assertThat(processes).hasSize(4);
+      await().until(() -> Files.exists(directory.resolve("files/own")));
       new PowerSupply(directory).setPower(List.of(1), powered);
     } finally {
       (killsAllProcesses ? processes : List.of(agent.toHandle()))
@@ -63,6 +66,14 @@ class AgentKillTest {
               volume.wrapCommand(List.of("dd", "if=/dev/zero", "count=1", output, option)))
           .start();
     }
+    // The exit closes this file, and so waits for the writeback of its dirty page.
+    FileOutputStream openFile = new FileOutputStream(ownFile + "-open");
+    BlockingTasks.runAsync(
+        () -> {
+          while (true) {
+            openFile.write(0);
+          }
+        });
     while (true) {
       Files.writeString(ownFile, "content");
     }

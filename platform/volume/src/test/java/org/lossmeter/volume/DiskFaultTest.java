@@ -82,6 +82,7 @@ class DiskFaultTest extends VolumeFixture {
 
   @Test
   void fullDiskRefusesOnlyWritesThatNeedSpace() throws IOException {
+    mountVolume(Volume.WriteMode.WRITE_THROUGH);
     runScript("printf first >log");
     faults.setFull(true);
 

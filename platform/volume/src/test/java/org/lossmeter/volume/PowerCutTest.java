@@ -1,5 +1,6 @@
 package org.lossmeter.volume;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,10 +27,44 @@ class PowerCutTest extends VolumeFixture {
         printf direct | dd of=synchronous oflag=dsync status=none
         """);
 
-    assertThat(cutPower()).isEqualTo(new DiscardedWrites(9 + 3 + 3 + 5, 0));
+    // The kernel writes back a whole page, up to the end of its file.
+    int expectedBytes = writeMode == Volume.WriteMode.WRITE_BACK ? 15 + 8 + 3 + 5 : 9 + 3 + 3 + 5;
+    assertThat(cutPower()).isEqualTo(new DiscardedWrites(expectedBytes, 0));
 
     assertThat(runScript("paste -d, appended overwritten rewritten extended created synchronous"))
         .isEqualTo("synced,original,old,short,,direct");
+  }
+
+  @Test
+  void fileThatStaysOpenKeepsExactlyTheSyncedBytes() throws IOException {
+    startServer("os.write(log, b'synced'); os.fsync(log); os.write(log, b' unsynced')");
+    supply.setPower(List.of(1), false);
+
+    cutPower();
+
+    supply.setPower(List.of(1), true);
+    assertThat(runScript("cat log")).isEqualTo("synced");
+  }
+
+  /** Otherwise the 30 s until a write is durable would follow the kernel's own 30 s. */
+  @Test
+  void writeToAnOpenFileSoonReachesTheVolumeButIsNotDurable() throws IOException {
+    startServer("os.write(log, b'unsynced')");
+
+    await().until(() -> Files.size(backingDirectory.resolve("log")) == 8);
+
+    assertThat(cutPower().byteCount()).isEqualTo(8);
+    assertThat(runScript("cat log")).isEmpty();
+  }
+
+  @Test
+  void syncOfTheVolumeKeepsAnOpenFile() throws IOException {
+    startServer("os.write(log, b'content')");
+
+    volume.syncFiles();
+    cutPower();
+
+    assertThat(runScript("cat log")).isEqualTo("content");
   }
 
   @Test
@@ -159,5 +194,14 @@ class PowerCutTest extends VolumeFixture {
         .isBetween(WriteCache.MAX_UNDO_BYTES - (2L << 20), WriteCache.MAX_UNDO_BYTES + (1L << 20));
 
     assertThat(runScript("head -c 1 table; tail -c 4096 table | tr -d '\\0'")).isEqualTo("y");
+  }
+
+  /** Runs Python's {@code statements} on the file {@code log}, which then stays open. */
+  private void startServer(String statements) throws IOException {
+    String program =
+        "import os; log = os.open('log', os.O_WRONLY | os.O_CREAT); %s; print('ready'); input()"
+            .formatted(statements);
+    Process server = startScript("exec python3 -I -u -c \"" + program + "\"");
+    assertThat(server.inputReader().readLine()).isEqualTo("ready");
   }
 }

@@ -1,5 +1,8 @@
 package org.lossmeter.volume;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
@@ -23,7 +26,10 @@ import org.lossmeter.storage.StorageControl;
 /** A mounted volume, on which shell scripts act as servers. Skips the test without FUSE. */
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // mountVolume initializes the fields.
+@ParameterizedClass
+@EnumSource(Volume.WriteMode.class)
 abstract class VolumeFixture {
+  @Parameter Volume.WriteMode writeMode;
   @TempDir Path directory;
   Path backingDirectory;
   Volume volume;
@@ -37,11 +43,18 @@ abstract class VolumeFixture {
     backingDirectory = Files.createDirectory(directory.resolve("with space"));
     faults = new StorageControl(directory);
     supply = new PowerSupply(directory);
+    mountVolume(writeMode);
+  }
+
+  void mountVolume(Volume.WriteMode mode) throws IOException {
+    if (volume != null) {
+      volume.close();
+    }
     volume =
         Volume.mountDirectory(
             backingDirectory,
             backingDirectory,
-            new Volume.Controls(directory, directory, 1),
+            new Volume.Controls(directory, directory, 1, mode),
             UnaryOperator.identity());
   }
 

@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.server;
 
+import org.lossmeter.settings.action.ProcessActions;
+import org.lossmeter.volume.Volume;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -118,6 +120,18 @@ public final class ServerFaults {
   /** Returns whether the trial keeps its database servers' files on FUSE volumes. */
   public static boolean needsVolume(TrialSettings settings) {
     return !listVolumeActions(settings).isEmpty();
+  }
+
+  /** Only a write that reaches the volume within its call can fail with ENOSPC or be torn. */
+  static Volume.WriteMode selectWriteMode(TrialSettings settings) {
+    return listSteps(settings).stream()
+            .map(FaultStep::parameters)
+            .anyMatch(
+                action ->
+                    action instanceof DiskActions.Full
+                        || (action instanceof ProcessActions.PowerCut cut && cut.tornWrites()))
+        ? Volume.WriteMode.WRITE_THROUGH
+        : Volume.WriteMode.WRITE_BACK;
   }
 
   private static List<Action> listVolumeActions(TrialSettings settings) {

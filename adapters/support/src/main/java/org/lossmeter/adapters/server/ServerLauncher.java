@@ -181,7 +181,8 @@ public final class ServerLauncher implements NodeLauncher {
         new Volume.Controls(
             Path.of(node.runtimeDirectory()),
             Objects.requireNonNull(Path.of(node.dataDirectory()).getParent()),
-            process.number());
+            process.number(),
+            ServerFaults.selectWriteMode(node.plan().settings()));
     UnaryOperator<List<String>> wrapper = getNetworkWrapper(node);
     return new ServerDirectory(
         dataDirectory.resolve("server"),
