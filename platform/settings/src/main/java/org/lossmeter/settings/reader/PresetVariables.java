@@ -79,6 +79,7 @@ final class PresetVariables {
     if (database.resolveType().syncsRightAfterConfirming() && database.cluster() == null) {
       values.put("slow_sync", "50ms");
     }
+    values.put("during_slow_sync", values.containsKey("slow_sync") ? ", trigger: ack" : "");
     timeouts.put("shortest_timeout", ObjectUtils.min(failover.detectionTimeout(), load.timeout()));
   }
 
