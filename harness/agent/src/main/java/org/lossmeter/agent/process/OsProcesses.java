@@ -57,13 +57,33 @@ public final class OsProcesses {
   private static boolean stopEachThread(List<ProcessHandle> handles) throws IOException {
     for (ProcessHandle handle : handles) {
       if (!ProcessStat.readThreads(handle).stream().allMatch(ProcessStat::isSuspended)) {
-        for (Path thread : ProcessStat.listThreadDirectories(handle)) {
-          Libc.signalThread(
-              handle.pid(), Long.parseLong(thread.getFileName().toString()), Libc.SIGSTOP);
-        }
+        signalThreads(handle);
       }
     }
-    return waitForThreads(handles, ProcessStat::isSuspended, STOP_TIMEOUT);
+    if (waitForThreads(handles, ProcessStat::isSuspended, STOP_TIMEOUT)) {
+      return true;
+    }
+    handles.forEach(OsProcesses::signalThreads);
+    return handles.stream()
+        .flatMap(handle -> ProcessStat.listThreadDirectories(handle).stream())
+        .map(OsProcesses::readStatus)
+        .noneMatch(OsProcesses::mayRunInUserSpace);
+  }
+
+  private static void signalThreads(ProcessHandle handle) {
+    for (Path thread : ProcessStat.listThreadDirectories(handle)) {
+      Libc.signalThread(handle.pid(), Long.parseLong(thread.getFileName().toString()), Libc.SIGSTOP);
+    }
+  }
+
+  /**
+   * A thread that waits for a core, or that the kernel throttles for its dirty pages, is runnable.
+   * With a SIGSTOP of its own pending, it still stops before its next instruction.
+   */
+  static boolean mayRunInUserSpace(String threadStatus) {
+    long pendingSignals = Long.parseUnsignedLong(findField(threadStatus, "SigPnd").orElse("0"), 16);
+    return findField(threadStatus, "State").orElse("").matches("[RS] .*")
+        && (pendingSignals & (1L << (Libc.SIGSTOP - 1))) == 0;
   }
 
   static void sendInterrupt(List<ProcessHandle> handles) throws IOException {

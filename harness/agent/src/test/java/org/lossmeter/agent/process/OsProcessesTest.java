@@ -1,5 +1,7 @@
 package org.lossmeter.agent.process;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +25,19 @@ class OsProcessesTest {
       threading.Thread(target=time.sleep, args=(300,)).start()
       os.write(os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY | os.O_DSYNC), b"record")
       """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "R (running), 0000000000040000, false",
+    "R (running), 0000000000000001, true",
+    "S (sleeping), 0000000000000000, true",
+    "T (stopped), 0000000000000000, false"
+  })
+  void runnableThreadWithAPendingStopCountsAsStopped(String state, String pendingSignals, boolean expected) {
+    String status = "Name:\tserver\nState:\t" + state + "\nSigPnd:\t" + pendingSignals + "\n";
+
+    assertThat(OsProcesses.mayRunInUserSpace(status)).isEqualTo(expected);
+  }
 
   @Test
   void stopReachesEveryThreadWhileTheMainThreadWaitsForItsDisk(@TempDir Path directory)
