@@ -22,6 +22,10 @@ final class PostgresqlLossCauses {
 
   private static final String COMMIT_OVERRIDE = "database.settings.synchronous_commit=on";
 
+  /** Patroni ignores these keys at the top level of its file. */
+  private static final String DYNAMIC_CONFIGURATION_REMEDY =
+      "Put the synchronous_mode keys under bootstrap.dcs in patroni.yml, and apply them to a running cluster with patronictl edit-config.";
+
   private PostgresqlLossCauses() {}
 
   static List<LossCause> listCauses(TrialSettings settings, ServerObservation server) {
@@ -58,7 +62,11 @@ final class PostgresqlLossCauses {
               "Set synchronous_commit=on.",
               COMMIT_OVERRIDE));
     }
-    causes.add(LossCause.ofUnsafeSettings(listSafeValues(settings, server.settings())));
+    LossCause fix = LossCause.ofUnsafeSettings(listSafeValues(settings, server.settings()));
+    causes.add(
+        fix.overrides().stream().anyMatch(override -> override.contains("synchronous_mode"))
+            ? new LossCause(fix.mechanism(), "", "", DYNAMIC_CONFIGURATION_REMEDY, fix.overrides())
+            : fix);
     return causes;
   }
 

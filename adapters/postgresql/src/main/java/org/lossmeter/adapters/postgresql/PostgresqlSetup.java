@@ -135,7 +135,10 @@ final class PostgresqlSetup implements ServerSetup {
       ServerSetup.super.eraseData(node, directory);
       return;
     }
-    directory.deleteRecursively(DATA_DIRECTORY);
+    // Patroni renames a data directory that it gives up, by a suffix.
+    for (Path data : directory.listFiles("", DATA_DIRECTORY + ".*")) {
+      directory.deleteRecursively(data.toFile().getName());
+    }
     if (!PatroniTool.isSelected(node.plan().settings())) {
       initializeData(
           node.plan(),

@@ -1,5 +1,10 @@
 package org.lossmeter.adapters.postgresql;
 
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Trigger;
+import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.Action;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
@@ -65,6 +70,26 @@ class PostgresqlSettingsTest {
   })
   void derivesCommitLevel(String override, String expectedLevel) {
     assertThat(ServerParameters.getCommitLevel(loadSettings(override))).isEqualTo(expectedLevel);
+  }
+
+  @Test
+  void clusterPowerCutFollowsAnAckSoThatAStandbyIsSyncing() {
+    assertThat(loadSettings("fault.type=cluster-power-cut").fault().steps())
+        .filteredOn(step -> step.action() == Action.POWER_CUT)
+        .extracting(FaultStep::trigger)
+        .containsExactly(Trigger.ACK);
+  }
+
+  @Test
+  void fixOfPatronisModeNamesTheSectionThatPatroniReads() {
+    ServerObservation server =
+        new ServerObservation(
+            "database-1", "18", new TreeMap<>(Map.of("patroni.synchronous_mode", "false")));
+
+    assertThat(PostgresqlLossCauses.listCauses(loadSettings("replication.mode=async"), server))
+        .filteredOn(cause -> cause.overrides().contains("database.settings.synchronous_mode=true"))
+        .singleElement()
+        .satisfies(cause -> assertThat(cause.remedy()).contains("bootstrap.dcs", "edit-config"));
   }
 
   @Tag("extended")
