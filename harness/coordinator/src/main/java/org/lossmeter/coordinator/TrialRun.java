@@ -68,6 +68,7 @@ public final class TrialRun {
     try (lock;
         Fleet fleet = options.openFleet()) {
       List<MachineLoad> machines = fleet.listAvailableMachines();
+      Preflight.checkDiskFaults(List.of(settings), fleet);
       Preflight.checkMachines(List.of(settings), machines, options.log());
       StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
       Placement placement =
