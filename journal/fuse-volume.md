@@ -28,8 +28,8 @@ thread defers replies and reads the power flag before each, so the volume has no
   the loss of background syncs. The volume replies at once and stops the caller before it returns. Redis with `everysec` then lost
   917 to 1,037 writes at 200 a second in a stall of over 4 s, in 5 of 5 rounds.
 - **`syncfs` never arrives.** PostgreSQL's one use of it is replaced by the equivalent `fsync` method.
-- **SIGSTOP ends clients' connections**, 0.1 to 8 ms after the flag, and once 20 ms, on an overloaded machine. A worker that read
-  the flag would drop acks that had already reached its socket, which are the ones most likely to be lost.
+- **SIGSTOP ends clients' connections**, 0.1 to 8 ms after the flag, and once 20 ms, on an overloaded machine. See
+  [Acks after the flag](#acks-after-the-flag).
 - **The flag waits at most 4 ms for the packet filter.** Without that bound, the first cut under Patroni waited 15.6 ms.
 
 ## Wrong guesses
@@ -55,7 +55,25 @@ All ran as an unprivileged user, before that last fix. A single server's cuts al
 
 Twelve kills of an agent, in set-up, a stall, a cut and a restart, left no process, mount or segment.
 
-**The throughput misses its target** of 0.8 times the loop devices in three of five cases; [Disks](../docs/disks.md#throughput)
-has the medians. PostgreSQL reaches 0.59 with 32 clients and 1.01 with 400, MySQL 0.41 and 0.20, and Redis its offered rate.
-MySQL's limit does not depend on the clients, which suggests the round trip of each relay log write. That was not profiled. Polling
-the device briefly before sleeping, and the kernel's writeback cache, were not tried.
+The first volume missed its throughput target; see [volume-throughput.md](volume-throughput.md).
+
+## Acks after the flag
+
+SIGSTOP followed the flag by 0.8 to 26 ms in 25 cuts on a busy machine. Replication ends at the flag, so a primary that waits for
+neither its disk nor a replica acknowledged that interval's writes and lost them all: the count was partly the injector's own.
+
+| Option | Result |
+|---|---|
+| SIGSTOP before the flag | An fsync can complete in between, and hide a loss |
+| Workers drop replies after the flag | They cannot tell when a reply reached the socket, so they drop the acks that are most likely to be lost |
+| A proxy for the clients | One more hop for every write |
+| **Workers send nothing after the flag** | Only writes that were already on their way can be acknowledged. It costs one read of shared memory for each send |
+
+A worker on another machine cannot read the flag, so `stop_lag_micros` still bounds its extra writes.
+
+## A cut that found nothing to lose
+
+One cut of `cluster-power-cut` under `remote_write` lost nothing, and its recording was not kept. 25 further cuts lost 1 to 17 writes each.
+The first guess was the gap between two delayed fsyncs, but `pg_stat_replication` showed no unsynced standby in only 5 of 3,710 samples.
+The other way to an empty cut is 50 ms without a commit, which a starved worker or primary gives. At 6 writes a second, 4 of 5 cuts lost nothing. The cut now follows
+an ack, which starts a delayed fsync. A longer delay would also do, but it inflates async counts and can reach the clients' timeout.
