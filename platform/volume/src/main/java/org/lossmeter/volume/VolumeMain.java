@@ -85,7 +85,17 @@ final class VolumeMain {
         boolean writesBack = !faults.isStalled() && !faults.isFailing();
         cache.writeBack(
             System.nanoTime() - (writesBack ? WriteCache.WRITEBACK_NANOS : Long.MAX_VALUE / 2));
-        serveRequest();
+        long startNanos = System.nanoTime();
+        long lastRequestNanos = startNanos;
+        // Polling saves the wake-up of this thread. Commands wait for at most 5 ms.
+        while (System.nanoTime() - lastRequestNanos < 60_000
+            && System.nanoTime() - startNanos < 5_000_000
+            && supply.hasPower(nodeNumber)) {
+          if (serveRequest()) {
+            lastRequestNanos = System.nanoTime();
+          }
+          syncs.advanceSyncs();
+        }
       } else if (Caller.hasAgentExited()) {
         return;
       }
