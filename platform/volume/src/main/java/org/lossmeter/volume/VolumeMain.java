@@ -66,8 +66,8 @@ final class VolumeMain {
   }
 
   /**
-   * Without power, requests stay in the kernel, where SIGKILL can end them. It cannot end a wait for
-   * the writeback of a page, so a killed agent's thread may keep the standard input open.
+   * Without power, requests stay in the kernel, where SIGKILL can end them. It cannot end a wait
+   * for the writeback of a page, so a killed agent's thread may keep the standard input open.
    */
   private void serveRequests() throws IOException {
     sendReply(mount.mountFilesystem());
@@ -85,17 +85,7 @@ final class VolumeMain {
         boolean writesBack = !faults.isStalled() && !faults.isFailing();
         cache.writeBack(
             System.nanoTime() - (writesBack ? WriteCache.WRITEBACK_NANOS : Long.MAX_VALUE / 2));
-        long startNanos = System.nanoTime();
-        long lastRequestNanos = startNanos;
-        // Polling saves the wake-up of this thread. Commands wait for at most 5 ms.
-        while (System.nanoTime() - lastRequestNanos < 60_000
-            && System.nanoTime() - startNanos < 5_000_000
-            && supply.hasPower(nodeNumber)) {
-          if (serveRequest()) {
-            lastRequestNanos = System.nanoTime();
-          }
-          syncs.advanceSyncs();
-        }
+        serveRequest();
       } else if (Caller.hasAgentExited()) {
         return;
       }

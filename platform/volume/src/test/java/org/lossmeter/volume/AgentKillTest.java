@@ -1,11 +1,10 @@
 package org.lossmeter.volume;
 
-import org.lossmeter.process.BlockingTasks;
-import java.io.FileOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.storage.PowerSupply;
 import org.lossmeter.storage.StorageControl;
 

@@ -1,10 +1,5 @@
 package org.lossmeter.adapters.postgresql;
 
-import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.settings.Trigger;
-import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.Action;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
@@ -12,6 +7,7 @@ import static org.assertj.core.api.Assumptions.assumeThatCode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,9 +17,13 @@ import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.Trigger;
 
 class PostgresqlSettingsTest {
   private final DatabaseAdapter adapter = Adapters.find("postgresql");

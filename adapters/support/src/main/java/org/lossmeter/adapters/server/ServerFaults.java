@@ -1,7 +1,5 @@
 package org.lossmeter.adapters.server;
 
-import org.lossmeter.settings.action.ProcessActions;
-import org.lossmeter.volume.Volume;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -16,6 +14,8 @@ import org.lossmeter.settings.TargetBinding;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.WipeMode;
 import org.lossmeter.settings.action.DiskActions;
+import org.lossmeter.settings.action.ProcessActions;
+import org.lossmeter.volume.Volume;
 import org.lossmeter.volume.VolumeProbe;
 
 /** Decides which faults a {@link ServerLauncher} can apply to a database server. */

@@ -72,7 +72,8 @@ public final class OsProcesses {
 
   private static void signalThreads(ProcessHandle handle) {
     for (Path thread : ProcessStat.listThreadDirectories(handle)) {
-      Libc.signalThread(handle.pid(), Long.parseLong(thread.getFileName().toString()), Libc.SIGSTOP);
+      Libc.signalThread(
+          handle.pid(), Long.parseLong(thread.getFileName().toString()), Libc.SIGSTOP);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.lossmeter.agent.process;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.storage.StorageControl;
 import org.lossmeter.volume.Volume;
@@ -33,7 +33,8 @@ class OsProcessesTest {
     "S (sleeping), 0000000000000000, true",
     "T (stopped), 0000000000000000, false"
   })
-  void runnableThreadWithAPendingStopCountsAsStopped(String state, String pendingSignals, boolean expected) {
+  void runnableThreadWithAPendingStopCountsAsStopped(
+      String state, String pendingSignals, boolean expected) {
     String status = "Name:\tserver\nState:\t" + state + "\nSigPnd:\t" + pendingSignals + "\n";
 
     assertThat(OsProcesses.mayRunInUserSpace(status)).isEqualTo(expected);

@@ -114,7 +114,8 @@ class ServerPowerCutTest {
     try {
       String address = agent.inputReader().readLine().replaceFirst(".* on (.*)\\.", "$1");
       Files.writeString(directory.resolve("inventory.yaml"), "hosts: [\"" + address + "\"]");
-      for (String command : List.of("campaign campaign.yaml --dry-run", "campaign campaign.yaml", TRIAL)) {
+      for (String command :
+          List.of("campaign campaign.yaml --dry-run", "campaign campaign.yaml", TRIAL)) {
         String arguments = " --inventory=inventory.yaml --credentials=credentials --output=out";
         try (LossmeterProcess process =
             new LossmeterProcess(directory, (command + arguments).split(" ", -1))) {
