@@ -19,7 +19,7 @@ confirms only afterwards. There were no lookups of extended attributes, because 
 ## Options
 
 Commits per second, on four groups of 8 cores of an otherwise idle machine. The groups ran at the same time, which lowered all figures.
-Each cell has one or two runs, so only the large differences count. The variants are in commit ABLATION.
+Each cell has one or two runs, so only the large differences count. Commit d2633667 has the polling.
 
 | Variant | PostgreSQL, 32 | PostgreSQL, 400 | MySQL, 32 | MySQL, 400 |
 |---|---|---|---|---|
