@@ -98,7 +98,7 @@ enum SyntheticAttempt {
     if (this == AGENT_LOST_AFTER_LOSS) {
       SegmentList segments = new SegmentList();
       segments.addSegment(new SyntheticHistory(settings).closeRound(7));
-      return UncommittedHistory.createRecording(trial, List.of(), segments);
+      return UncommittedHistory.createRecording(trial.withSeal(null), List.of(), segments);
     }
     if (settings.fault().count() > 1
         && trial.invalidity() == null

@@ -1,5 +1,7 @@
 package org.lossmeter.rules.campaign;
 
+import org.lossmeter.common.Lists;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -64,10 +66,12 @@ public final class AttemptRules {
                           || !SampleRules.wasDisturbedByMachine(result, round))
               .toList();
     }
-    return finished.isEmpty()
+    // An unread round that found a loss is conclusive, so its repetition would count twice.
+ int unreadLossCount = Lists.countMatches(result.roundFindings(), round -> !round.finished() && round.lossBounds().lower() > 0);
+ return finished.isEmpty()
         ? null
         : new FinishedPart(
-            finished.size(),
+            finished.size() + unreadLossCount,
             finished.stream()
                 .flatMap(round -> Stream.ofNullable(round.counts()))
                 .reduce(Counts.ZERO, Counts::add));

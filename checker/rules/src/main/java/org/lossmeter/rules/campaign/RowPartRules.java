@@ -1,5 +1,7 @@
 package org.lossmeter.rules.campaign;
 
+import java.util.Set;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +44,7 @@ public final class RowPartRules {
     Map<Boolean, List<TrialResult.Round>> groups =
         result.rounds().stream()
             .collect(
-                Collectors.partitioningBy(
-                    round ->
-                        round.verdict() == Verdict.LOSS
-                            && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT)));
+                Collectors.partitioningBy(RowPartRules::hasUnplannedLoss));
     if (groups.values().stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
@@ -79,9 +78,9 @@ public final class RowPartRules {
   }
 
   private static List<RowPart> splitFindings(TrialResult result) {
-    Map<Boolean, List<RoundFindings>> groups =
-        result.roundFindings().stream()
-            .collect(Collectors.partitioningBy(SampleRules::hasUnplannedLoss));
+    // A kept round has more reasons than its findings.
+ Set<Integer> keptUnplanned = result.keptRounds().stream().filter(RowPartRules::hasUnplannedLoss).map(TrialResult.Round::number).collect(Collectors.toSet());
+ Map<Boolean, List<RoundFindings>> groups = result.roundFindings().stream().collect(Collectors.partitioningBy(round -> SampleRules.hasUnplannedLoss(round) || keptUnplanned.contains(round.number())));
     if (groups.values().stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
@@ -110,7 +109,11 @@ public final class RowPartRules {
     return parts;
   }
 
-  private static AttemptSummary selectPart(AttemptSummary attempt, RowPart part) {
+  private static boolean hasUnplannedLoss(TrialResult.Round round) {
+ return round.verdict() == Verdict.LOSS && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
+ }
+
+ private static AttemptSummary selectPart(AttemptSummary attempt, RowPart part) {
     AttemptEvidence evidence = attempt.evidence().withRounds(part.rounds());
     AttemptSummary selected =
         attempt
