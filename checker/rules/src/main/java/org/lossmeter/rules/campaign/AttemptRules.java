@@ -1,11 +1,10 @@
 package org.lossmeter.rules.campaign;
 
-import org.lossmeter.common.Lists;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Lists;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -67,8 +66,10 @@ public final class AttemptRules {
               .toList();
     }
     // An unread round that found a loss is conclusive, so its repetition would count twice.
- int unreadLossCount = Lists.countMatches(result.roundFindings(), round -> !round.finished() && round.lossBounds().lower() > 0);
- return finished.isEmpty()
+    int unreadLossCount =
+        Lists.countMatches(
+            result.roundFindings(), round -> !round.finished() && round.lossBounds().lower() > 0);
+    return finished.isEmpty()
         ? null
         : new FinishedPart(
             finished.size() + unreadLossCount,

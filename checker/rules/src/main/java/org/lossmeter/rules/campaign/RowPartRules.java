@@ -1,11 +1,10 @@
 package org.lossmeter.rules.campaign;
 
-import java.util.Set;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.recording.LossBounds;
@@ -42,9 +41,7 @@ public final class RowPartRules {
       return splitFindings(result);
     }
     Map<Boolean, List<TrialResult.Round>> groups =
-        result.rounds().stream()
-            .collect(
-                Collectors.partitioningBy(RowPartRules::hasUnplannedLoss));
+        result.rounds().stream().collect(Collectors.partitioningBy(RowPartRules::hasUnplannedLoss));
     if (groups.values().stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
@@ -79,8 +76,18 @@ public final class RowPartRules {
 
   private static List<RowPart> splitFindings(TrialResult result) {
     // A kept round has more reasons than its findings.
- Set<Integer> keptUnplanned = result.keptRounds().stream().filter(RowPartRules::hasUnplannedLoss).map(TrialResult.Round::number).collect(Collectors.toSet());
- Map<Boolean, List<RoundFindings>> groups = result.roundFindings().stream().collect(Collectors.partitioningBy(round -> SampleRules.hasUnplannedLoss(round) || keptUnplanned.contains(round.number())));
+    Set<Integer> keptUnplanned =
+        result.keptRounds().stream()
+            .filter(RowPartRules::hasUnplannedLoss)
+            .map(TrialResult.Round::number)
+            .collect(Collectors.toSet());
+    Map<Boolean, List<RoundFindings>> groups =
+        result.roundFindings().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    round ->
+                        SampleRules.hasUnplannedLoss(round)
+                            || keptUnplanned.contains(round.number())));
     if (groups.values().stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
@@ -110,10 +117,11 @@ public final class RowPartRules {
   }
 
   private static boolean hasUnplannedLoss(TrialResult.Round round) {
- return round.verdict() == Verdict.LOSS && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
- }
+    return round.verdict() == Verdict.LOSS
+        && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);
+  }
 
- private static AttemptSummary selectPart(AttemptSummary attempt, RowPart part) {
+  private static AttemptSummary selectPart(AttemptSummary attempt, RowPart part) {
     AttemptEvidence evidence = attempt.evidence().withRounds(part.rounds());
     AttemptSummary selected =
         attempt
