@@ -39,7 +39,7 @@ class ApplicationTrialTest {
             + """
               stale:
                 command: [cat]
-                read: SELECT 21, 1
+                read: SELECT 5, 1
             """);
   }
 
@@ -95,7 +95,10 @@ class ApplicationTrialTest {
                     "--local-config=local.yaml",
                     "database.type=" + type,
                     "load.application=" + application,
-                    "load.rate=200",
+                    "load.clients=4",
+                    "load.rate=40",
+                    "load.application_clients=2",
+                    "load.application_rate=20",
                     "fault.at=2s",
                     "replication.mode=async",
                     LOSING_STEPS),
