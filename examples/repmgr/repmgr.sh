@@ -42,6 +42,10 @@ case $1 in
     /usr/bin/python3 watchdog.py &
     # repmgrd exits if its server is still starting.
     until pg_isready --quiet; do sleep 0.2; done
-    exec repmgrd -f repmgr.conf --daemonize=false --no-pid-file
+    # It also exits, with code 6, if it starts while its upstream node is down.
+    until repmgrd -f repmgr.conf --daemonize=false --no-pid-file; do
+      [ $? = 6 ] || exit 1
+      sleep 1
+    done
     ;;
 esac

@@ -39,6 +39,11 @@ public final class NodeResolver {
     return settings.database().endpoint() != null || settings.failover().hasToolRouter();
   }
 
+  /** Saves a query of {@code node}, which may be unreachable or dead by the time of an ack. */
+  public void recordIdentity(String identity, String node) {
+    nodesByIdentity.put(identity, node);
+  }
+
   /** Completes as soon as a node has {@code identity}, without waiting for silent nodes. */
   public CompletableFuture<String> resolveNode(String identity) {
     CompletableFuture<String> result = new CompletableFuture<>();

@@ -137,8 +137,21 @@ public final class SqlWriteClient implements WriteClient {
     if (plan.getProcess(peer).role() == Role.DATABASE) {
       return peer;
     }
-    Endpoint address = dialect.queryServerAddress(session);
-    return plan.getProcesses(Role.DATABASE).stream()
+    if (!NodeResolver.isNeeded(plan.settings())) {
+      return locateAddress(peer, dialect.queryServerAddress(session));
+    }
+    // A pooler may send each statement to another server.
+    String identity = dialect.queryServerIdentity(session);
+    String node = locateAddress(peer, dialect.queryServerAddress(session));
+    if (!identity.equals(dialect.queryServerIdentity(session))) {
+      throw new IOException(peer + " moved the connection to another server");
+    }
+    resolver.recordIdentity(identity, node);
+    return node;
+  }
+
+  private String locateAddress(String peer, Endpoint address) throws PermanentSetupException {
+    return dialer.getPlan().getProcesses(Role.DATABASE).stream()
         .filter(node -> node.address().equals(address))
         .map(ProcessPlan::name)
         .findFirst()

@@ -32,6 +32,7 @@ class FailoverToolTest {
       JsonNode result = trial.awaitResult(3);
 
       assertThat(result.get("rounds").valueStream().map(round -> round.get("verdict").asText()))
+          .as(result.get("reason_details").toString())
           .containsExactly("loss", "loss");
       JsonNode settings = result.at("/trial/observations/servers/0/settings");
       assertThat(settings.get("failover_tool_sha256").asText()).hasSize(64);
@@ -53,7 +54,7 @@ class FailoverToolTest {
   @Test
   void promotesNoNodeForAToolThatDoesNothing() throws IOException {
     try (RunningTrial trial = startOwnTool("{start: [sleep, infinity]}")) {
-      assertThat(trial.awaitResult(5).get("reasons").toString()).contains("no_failover");
+      assertThat(trial.awaitResult(4).get("reasons").toString()).contains("no_primary");
     }
   }
 
