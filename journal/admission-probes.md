@@ -111,3 +111,10 @@ controller's stream, like its rows, and the decision names the entries. That cos
 
 A promotion during a hook counted as its `change` if it came sooner after the earlier step than `failover.detection_timeout`. An overstated timeout credited the tool's own failover to a hook
 that did nothing. No observation separates the two, so such a hook now needs `expect: promotion`, as the manual always said.
+
+## Real rounds with the replica wait
+
+Three trials at a time shared four cores and a disk with other work (load average 150). Of 17 rounds that were injected, 13 were conclusive: MySQL 4 of 4, Patroni under strict
+synchronous mode 3 of 5, and Sentinel 6 of 8. Each of the other four had a step that the harness delayed by over 500 ms. Three more MySQL trials injected nothing, because the server
+acknowledged under 60% of 100 writes/s. Eight trials at a time on six cores left about half of the rounds inconclusive in the same way. The probes reported the replica wait throughout
+the partitions that were inspected on MySQL and PostgreSQL. A share of 99% needs idle cores, and is still not shown.

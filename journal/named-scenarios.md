@@ -66,3 +66,14 @@ loss to the finished round. A round now ends at its last read, with every primar
 
 `FAILURE_KEEPS_EARLIER_VERDICTS` had used that end too, and so demanded that a failure just after the read's rows leave the round clean. No poll can order the two, and 4 of 7,800 seeds failed.
 It now applies from the decision of the round's result, which precedes the restore that 0.3.0 used.
+
+## What 22,000 fresh trial seeds and 800 campaign seeds found
+
+| Failure | Cause and fix |
+|---|---|
+| A pause of the controller's agent for over 10 s before a fault ruled out yes | The call that records the fault's start gave up, and a slow agent excuses nothing. It now waits for the agent's lease |
+| A stalled agent during a power cut left no primary | The cut failed between the freeze and the kill, and a restart skips a frozen process. The end of the fault now releases such targets |
+| A running round's upper bound was 565 instead of 7 | The window added all older acks to writes that a read had listed completely |
+| A restarted ledger machine changed an async trial's verdict | Its further calls shifted the simulated latencies of later calls. Those routes now have one latency per run |
+
+`ackThatNeverReachedTheLedger…` had reached its second failover only through the frozen node. It now kills the successor.
