@@ -54,8 +54,17 @@ final class StandardOutput extends OutputStream {
     }
   }
 
+  static boolean isTerminal() throws IOException {
+    return readDescriptorTarget().matches("/dev/(pts/|tty).*");
+  }
+
   private static boolean isPipe() throws IOException {
+    return readDescriptorTarget().startsWith("pipe:");
+  }
+
+  private static String readDescriptorTarget() throws IOException {
     return Files.isSymbolicLink(DESCRIPTOR_LINK)
-        && Files.readSymbolicLink(DESCRIPTOR_LINK).toString().startsWith("pipe:");
+        ? Files.readSymbolicLink(DESCRIPTOR_LINK).toString()
+        : "";
   }
 }

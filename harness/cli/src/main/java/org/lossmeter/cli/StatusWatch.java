@@ -16,7 +16,7 @@ record StatusWatch(StatusSource source, boolean json) {
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   void watchCampaign() throws IOException, InterruptedException {
-    boolean terminal = System.console() != null;
+    boolean terminal = StandardOutput.isTerminal();
     Object printed = null;
     while (true) {
       CampaignStatus status = source.getStatus();
