@@ -139,7 +139,7 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
             peer ->
                 wasUnreachable(peer)
                     || round
-                        .streamLinkSteps(peer, successor.node(), successor.millis())
+                        .streamLinkSteps(successor.node(), peer, successor.millis())
                         .findAny()
                         .isPresent())
         .findFirst()
