@@ -104,7 +104,9 @@ public final class Adapters {
 
   /** Throws a {@link UsageException} if this machine cannot apply the trial's disk faults. */
   public static void checkDiskFaults(TrialSettings settings) {
-    find(settings.database().type()).createNodeLauncher().checkDiskFaults(settings);
+    if (find(settings.database().type()).createNodeLauncher() instanceof DiskSupport disk) {
+      disk.checkDiskFaults(settings);
+    }
   }
 
   /** Checks this machine, and calls {@link DatabaseAdapter#inspectConfiguration}. */

@@ -10,6 +10,7 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.LogDamageSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeUsageSupport;
 import org.lossmeter.adapter.ResourceEstimate;
@@ -23,7 +24,8 @@ import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
 /** Launches {@link AppenderMain} as database-1, a forking shell as database-2, and fails for 3. */
-public final class FakeAdapter implements DatabaseAdapter, NodeUsageSupport, NodeLauncher {
+public final class FakeAdapter
+    implements DatabaseAdapter, NodeUsageSupport, NodeLauncher, LogDamageSupport {
   static final String NEWER_LOG_FILE = "log.1";
 
   /** Files beside an attached cluster's password file, which set the result of a usage query. */

@@ -13,7 +13,9 @@ import org.agrona.IoUtil;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.LogDamageSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -28,7 +30,7 @@ import org.lossmeter.volume.Volume;
  * Starts database servers as an unprivileged user. If the trial has a disk fault, every node's
  * files are on a FUSE volume, so that the nodes are equally fast. Thread-safe.
  */
-public final class ServerLauncher implements NodeLauncher {
+public final class ServerLauncher implements NodeLauncher, DiskSupport, LogDamageSupport {
   private final ServerSetup setup;
   private final Map<String, ServerDirectory> directories = new ConcurrentHashMap<>();
   private final Map<String, UnaryOperator<List<String>>> networkWrappers =
@@ -94,10 +96,10 @@ public final class ServerLauncher implements NodeLauncher {
 
   /** Also marks the node as damaged, which the caller is about to do. */
   @Override
-  public Path findLogFile(ProcessConfiguration node) throws IOException {
+  public List<Path> listLogFiles(ProcessConfiguration node) throws IOException {
     ServerDirectory directory = attachDirectory(node);
     directory.setDamaged(true);
-    return setup.findLogFile(directory);
+    return List.of(setup.findLogFile(directory));
   }
 
   @Override

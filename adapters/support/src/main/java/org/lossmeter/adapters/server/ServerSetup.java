@@ -47,17 +47,17 @@ public interface ServerSetup {
     return false;
   }
 
-  /** See {@link org.lossmeter.adapter.NodeLauncher#findLogFile}. */
+  /** See {@link org.lossmeter.adapter.LogDamageSupport#listLogFiles}. */
   default Path findLogFile(ServerDirectory directory) throws IOException {
     throw new IOException("the adapter cannot damage the tail of a log");
   }
 
-  /** See {@link org.lossmeter.adapter.NodeLauncher#findLogStart}. */
+  /** See {@link org.lossmeter.adapter.LogDamageSupport#findLogStart}. */
   default long findLogStart(Path logFile) throws IOException {
     return 0;
   }
 
-  /** See {@link org.lossmeter.adapter.NodeLauncher#findLogEnd}. */
+  /** See {@link org.lossmeter.adapter.LogDamageSupport#findLogEnd}. */
   default long findLogEnd(Path logFile) throws IOException {
     return Files.size(logFile);
   }

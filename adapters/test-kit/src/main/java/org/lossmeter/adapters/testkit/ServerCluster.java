@@ -35,6 +35,7 @@ import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.DatabaseLogin;
+import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.adapter.NodeLauncher;
@@ -349,13 +350,15 @@ public final class ServerCluster implements AfterEachCallback {
 
   public void cutPower(String node) throws IOException {
     killNode(node);
-    launcher.cutPower(Objects.requireNonNull(configurations.get(node), node), OptionalLong.empty());
+    DiskSupport.of(launcher)
+        .cutPower(Objects.requireNonNull(configurations.get(node), node), OptionalLong.empty());
   }
 
   /** Kills {@code node} and applies a {@code wipe} step to it. */
   public void wipeNode(String node) throws IOException {
     killNode(node);
-    launcher.replaceData(Objects.requireNonNull(configurations.get(node), node), null);
+    DiskSupport.of(launcher)
+        .replaceData(Objects.requireNonNull(configurations.get(node), node), null);
   }
 
   /** Sends one write on a new connection, and returns the listener of its reply. */

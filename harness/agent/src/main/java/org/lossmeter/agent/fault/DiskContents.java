@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.apache.commons.io.FileUtils;
+import org.lossmeter.adapter.DiskSupport;
+import org.lossmeter.adapter.LogDamageSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.ProcessFiles;
@@ -40,27 +42,28 @@ final class DiskContents {
         directories -> {
           process.recordWipe();
           if (step.wipe().damagesLogTail()) {
-            return damageTail(
-                directories, launcher, launcher.listLogFiles(process.getConfiguration()), step);
+            LogDamageSupport log = LogDamageSupport.of(launcher);
+            return damageTail(directories, log, log.listLogFiles(process.getConfiguration()), step);
           }
           if (process.isNative() && step.wipe() != WipeMode.CORRUPT) {
-            return launcher.replaceData(
-                process.getConfiguration(),
-                step.wipe() == WipeMode.SNAPSHOT ? directories.getSnapshotDirectory() : null);
+            return DiskSupport.of(launcher)
+                .replaceData(
+                    process.getConfiguration(),
+                    step.wipe() == WipeMode.SNAPSHOT ? directories.getSnapshotDirectory() : null);
           }
           return replaceContent(directories, step.wipe(), random);
         });
   }
 
   private static boolean damageTail(
-      ProcessFiles directories, NodeLauncher launcher, List<Path> logFiles, DiskActions.Wipe step)
+      ProcessFiles directories, LogDamageSupport log, List<Path> logFiles, DiskActions.Wipe step)
       throws IOException {
     long remainingBytes = Objects.requireNonNull(step.bytes());
     File oldestFile = null;
     long position = 0;
     for (Path file : logFiles) {
-      long startOffset = launcher.findLogStart(file);
-      long endOffset = launcher.findLogEnd(file);
+      long startOffset = log.findLogStart(file);
+      long endOffset = log.findLogEnd(file);
       if (endOffset > startOffset && remainingBytes > 0) {
         oldestFile = file.toFile();
         position = Math.max(startOffset, endOffset - remainingBytes);

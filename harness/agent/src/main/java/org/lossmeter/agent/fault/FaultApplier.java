@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
+import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
@@ -292,8 +293,8 @@ public final class FaultApplier {
     }
     Effect stop = signalProcesses(Signal.STOP, List.of(target), false, running -> {});
     try {
-      nodeLauncher.takeSnapshot(
-          target.getConfiguration(), target.getFiles().getSnapshotDirectory());
+      DiskSupport.of(nodeLauncher)
+          .takeSnapshot(target.getConfiguration(), target.getFiles().getSnapshotDirectory());
     } finally {
       stop.revertEffect();
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
@@ -147,8 +148,7 @@ public final class PowerCuts {
       return new DiscardedWrites(0, 0);
     }
     if (target.isNative()) {
-      return target
-          .getNodeLauncher()
+      return DiskSupport.of(target.getNodeLauncher())
           .cutPower(
               target.getConfiguration(),
               tornWrites ? OptionalLong.of(random.nextLong()) : OptionalLong.empty());

@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.IORunnable;
+import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.control.ProcessFailure;
@@ -302,7 +303,9 @@ public final class ManagedProcess {
   /** Returns how often the node's volume has been seen stopped or dead. */
   private long sampleVolume() {
     boolean failed =
-        getRole() == Role.DATABASE && getNodeLauncher().hasVolumeFailed(getConfiguration());
+        getRole() == Role.DATABASE
+            && getNodeLauncher() instanceof DiskSupport support
+            && support.hasVolumeFailed(getConfiguration());
     return failedVolumeSampleCount.addAndGet(failed ? 1 : 0);
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.LogDamageSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.common.Failures;
@@ -19,7 +20,7 @@ import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 
 /** Starts built-in database nodes. */
-final class BuiltinLauncher implements NodeLauncher {
+final class BuiltinLauncher implements NodeLauncher, LogDamageSupport {
   private static final int HEAP_MIB = 512;
   private static final int DIRECT_MIB = 256;
 
