@@ -39,3 +39,7 @@ one value from each trial. In `ComparisonRulesTest`, identical systems then diff
 
 A threshold is an absolute limit on the observed value, under the worst fault. A gate on a significant change from the previous night was
 rejected: it fails one clean night in twenty for each figure, and passes a slow drift.
+
+The first run of `benchmarks/gate.py` failed to catch its slower night. The baseline had 42 ms and later nights with the same settings 20 to 30 ms, so the
+limit of 53 ms was above the slower night's 48 ms. The shared disk was suspected. On a tmpfs with two trials at once instead of three, three such nights had 25 to
+26 ms, and the slower one failed with 36 ms. Which of the two changes helped was not separated. First rounds took up to five times as long as later ones in that run.

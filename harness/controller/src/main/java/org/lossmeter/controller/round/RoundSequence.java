@@ -83,7 +83,7 @@ public final class RoundSequence {
     }
 
     static End ofStopRequest(@Nullable RoundReport unreadRound) {
-      return new End(unreadRound, "a signal or the deadline ended the load early", true, null);
+      return new End(unreadRound, "the coordinator ended the load early", true, null);
     }
   }
 
