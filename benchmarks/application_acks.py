@@ -72,6 +72,11 @@ def compare_writes(arguments, trial, local_file):
     listing = subprocess.check_output([arguments.launcher, "writes", trial, "--class", "lost"], text=True)
     lost = {(int(row["client_id"]), int(row["sequence"])) for row in csv.DictReader(listing.splitlines())}
     lost = {write for write in lost if write[0] in application["client_ids"]}
+    # A failback returns writes that an earlier primary lacked. They stay lost, but the final primary has them.
+    for anomaly in result["anomalies"]:
+        for entry in anomaly["identities"] if anomaly["kind"] == "reappeared" else []:
+            sequences = range(entry["first_sequence"], entry["last_sequence"] + 1)
+            own_loss |= acks & {(entry["client_id"], sequence) for sequence in sequences}
     upper_bound = len(lost) + counts["uncovered_absent"]
     agrees = lost <= own_loss and len(own_loss) <= upper_bound
     print(
