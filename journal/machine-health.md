@@ -42,3 +42,11 @@ would need a fifth. Simulating all 120 rounds of an attempt took tens of seconds
 - A spare that someone has just tried with `trial` has a higher fencing generation than the running campaign, and its first heartbeat would
   have stopped the whole campaign. Raising the campaign's generation instead would let a fenced coordinator take its agents back. So an added
   agent gets one atomic request, `joinRun`, which it refuses while it serves another run.
+
+## One slow machine of seven
+
+Real processes, three trials of four rounds at once for 300 s, on four cores of a saturated machine. One agent's workers and database nodes ran
+100 ms of every 500 ms. That machine got one of the ten attempts that ended, which took 64 s of the three slots' 860 s. Three attempts ran in 26 of
+the 29 samples after the start, and two in the others. Six trials finished, because three attempts on other machines had an `under_load` round.
+Those machines were then called slow for a minute: in a trial of four rounds, one such round already needs a rerun. The run without the slow
+machine was not repeated under this load.

@@ -160,12 +160,12 @@ class AdmissionTest {
     addMachines(machineCount);
     Start start = startTrials(trials.subList(0, 1)).get(0);
     List<RoundFindings> findings = new ArrayList<>();
-    for (char letter : rounds.toCharArray()) {
+    for (int index = 0; index < rounds.length(); index++) {
       Reasons reasons = new Reasons();
-      if (letter == 'u') {
+      if (rounds.charAt(index) == 'u') {
         reasons.addDetail(Reason.UNDER_LOAD, "");
       }
-      findings.add(reasons.toFindings(findings.size() + 1, /* finished= */ true));
+      findings.add(reasons.toFindings(index + 1, /* finished= */ true));
     }
 
     assertThat(
