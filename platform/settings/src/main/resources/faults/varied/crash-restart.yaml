@@ -11,6 +11,8 @@
 - one_of:
     - weight: 2
     - {name: delayed-restart, steps: {action: wait, duration: "${detection:0.4..1.4}"}}
+    # This tool's primary keeps its role and all that it had synced unless it returns during or after the election.
+    - {name: restart-in-election, weight: 3, steps: {action: wait, duration: "${detection:1..1.6}"}} # if ${refuses_disconnected}
 - {name: restart, action: restart, target: "targets-of:fault"}
 - one_of:
     - weight: 3
