@@ -102,7 +102,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("launcher", type=Path)
     parser.add_argument("check", choices=["until-answer", "gate"])
-    parser.add_argument("--output", type=Path, required=True, help="a directory, best on a quiet disk; gate continues in it")
+    parser.add_argument(
+        "--output", type=Path, required=True, help="a directory, best on a quiet disk; gate continues in it"
+    )
     parser.add_argument("--bound", type=float, default=0.6, help="as a probability")
     parser.add_argument("--nights", type=int, default=10)
     arguments = parser.parse_args()
