@@ -77,3 +77,23 @@ One cut of `cluster-power-cut` under `remote_write` lost nothing, and its record
 The first guess was the gap between two delayed fsyncs, but `pg_stat_replication` showed no unsynced standby in only 5 of 3,710 samples.
 The other way to an empty cut is 50 ms without a commit, which a starved worker or primary gives. At 6 writes a second, 4 of 5 cuts lost nothing. The cut now follows
 an ack, which starts a delayed fsync. A longer delay would also do, but it inflates async counts and can reach the clients' timeout.
+At 6 writes a second, 4 of 5 cuts then lost a write.
+
+## Results in trials with rounds
+
+These ran through `benchmarks/power_cuts.py` as an unprivileged user on an overloaded machine, which made many rounds inconclusive.
+
+| Cuts that lost acks | Write-through, fsync of 1 ms | Writeback cache |
+|---|---|---|
+| Safe PostgreSQL | 0 of 15, torn | 0 of 14, of which 2 across three agents |
+| Safe Patroni | 0 of 5 | |
+| Safe MySQL | 0 of 15, torn; 7 with `O_DIRECT_NO_FSYNC`. No page was unreadable | 0 of 8 |
+| Safe Redis | 0 of 20, torn | 0 of 25 |
+| `remote_write` | 25 of 25 | 6 of 6 |
+| `sync_binlog=0` | | 5 of 5 |
+| `everysec` | 2 of 4, torn | 6 of 6 |
+| `everysec` under `disk-stall`, torn | 4 of 4, and 4 of 4 with an fsync of 150 µs | |
+
+Two rounds each of `disk-error` and `disk-full` on PostgreSQL, MySQL and Redis had their effect and lost nothing. One further cut failed because
+its processes were not seen to stop within 3 s, probably for lack of a core. A thread with a pending SIGSTOP now counts as stopped.
+Eight kills by `benchmarks/agent_kills.py` left no process or mount.
