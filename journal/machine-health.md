@@ -25,6 +25,9 @@ machines are on probation, as after a network incident, there may be no new tria
 A machine that turns slow in round 10 of 120 would run the rest `under_load`, and the trial would then repeat in full. Three such rounds in a
 row now end the attempt. With the current round that excludes four, so a trial of 40 rounds or more still has its 90%.
 
+The first version looked for `under_load` in the running attempt's findings. It passed the unit test and the simulation, which both made up
+those findings, and never fired on real processes: findings omit the load rules. The checker now lists the rounds with too few offered writes.
+
 | 3,000 trials of 120 rounds on 1,000 machines | Virtual seconds | Attempts | Excluded rounds | Unresolved |
 |---|---|---|---|---|
 | No failure | 13,515 | 3,000 | 0 | 0 |

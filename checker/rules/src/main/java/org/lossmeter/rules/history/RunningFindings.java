@@ -2,9 +2,11 @@ package org.lossmeter.rules.history;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.IdentitySet;
@@ -14,6 +16,9 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.history.SegmentIndex;
 import org.lossmeter.recording.history.SegmentSource;
+import org.lossmeter.recording.observation.HarnessObservation;
+import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.rules.trial.LoadRules;
 import org.lossmeter.rules.trial.RoundWindow;
 
 /**
@@ -35,6 +40,9 @@ public final class RunningFindings {
 
   /** The number of the other such writes at the end of each round. */
   private final Map<Integer, Long> presentCountByRound = new HashMap<>();
+
+  /** The rounds around whose fault the harness offered too little of the load. */
+  private final Set<Integer> shortfallRounds = new HashSet<>();
 
   /**
    * Judges the segments that are new in {@code segments}, and returns the findings that changed.
@@ -58,15 +66,28 @@ public final class RunningFindings {
     return List.copyOf(findingsByRound.values());
   }
 
+  /** Returns the numbers of the rounds that offered too little load, which is no finding. */
+  public Set<Integer> listShortfallRounds() {
+    return Set.copyOf(shortfallRounds);
+  }
+
   private List<RoundFindings> judgeRound(SegmentSource segments, int number) {
     int firstJudged = Math.max(1, number - 1);
     // This round supplies the cut and the row count at which the judged ones begin.
     int context = firstJudged - 1;
     int offset = Math.max(0, context - 1);
+    Recording joined = SegmentJoin.joinRounds(segments, offset + 1, number);
+    Observations observed = joined.trial().observations();
+    HarnessObservation load =
+        observed == null || observed.rounds().size() < number - offset
+            ? null
+            : observed.getRound(number - offset).harness();
+    if (load != null && LoadRules.hasOfferShortfall(load.offered(), load.scheduled())) {
+      shortfallRounds.add(number);
+    }
     RoundWindow window =
         new RoundWindow(
-            omitCountedWrites(SegmentJoin.joinRounds(segments, offset + 1, number), context),
-            presentCountByRound.getOrDefault(context, 0L));
+            omitCountedWrites(joined, context), presentCountByRound.getOrDefault(context, 0L));
     for (int judged = firstJudged; judged <= number; judged++) {
       IdentitySet absent = window.getAbsentAcks(judged - offset);
       absentByRound.put(judged, absent);

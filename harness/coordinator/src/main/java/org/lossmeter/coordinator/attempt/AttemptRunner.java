@@ -169,6 +169,11 @@ public final class AttemptRunner {
     return state.getProgress();
   }
 
+  /** Returns the numbers of the rounds that offered too little load. Any thread may call it. */
+  public Set<Integer> listShortfallRounds() {
+    return state.segments.getFindings().shortfallRounds();
+  }
+
   public List<RoundFindings> listRoundFindings() {
     return state.segments.getFindings().rounds();
   }

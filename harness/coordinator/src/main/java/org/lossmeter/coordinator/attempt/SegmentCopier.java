@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
@@ -36,12 +37,12 @@ final class SegmentCopier {
   private final RunningFindings checker = new RunningFindings();
   private final Map<Endpoint, Integer> copiedCounts = new HashMap<>();
   private @Nullable SegmentStore store;
-  private volatile Findings findings = new Findings(List.of(), 0);
+  private volatile Findings findings = new Findings(List.of(), Set.of(), 0);
 
   /**
    * The findings of each round, without its lost writes, that {@code segmentCount} segments give.
    */
-  record Findings(List<RoundFindings> rounds, int segmentCount) {}
+  record Findings(List<RoundFindings> rounds, Set<Integer> shortfallRounds, int segmentCount) {}
 
   SegmentCopier(Path attemptDirectory, AttemptAgents agents) {
     this.directory = attemptDirectory;
@@ -59,7 +60,7 @@ final class SegmentCopier {
                 .resolve(String.format(Locale.ROOT, "round-%06d.json", round.number())),
             Json.toBytes(round));
       }
-      findings = new Findings(checker.listFindings(), segmentCount);
+      findings = new Findings(checker.listFindings(), checker.listShortfallRounds(), segmentCount);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.fleet.Reservations;
 import org.lossmeter.coordinator.fleet.SlowMachines;
@@ -17,7 +18,6 @@ import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.settings.TrialSettings;
@@ -87,22 +87,21 @@ final class Admission {
    * Returns whether a running attempt should end after its current round, so that another machine
    * runs the remaining ones.
    *
-   * @param rounds the attempt's findings so far
+   * @param shortfallRounds the numbers of the attempt's rounds that offered too little load
    * @param machines supplies the available machines
    */
   boolean shouldMoveAttempt(
       String trialId,
       TrialSettings settings,
       Placement placement,
-      List<RoundFindings> rounds,
+      Set<Integer> shortfallRounds,
       Supplier<List<MachineLoad>> machines) {
-    List<RoundFindings> finished = rounds.stream().filter(RoundFindings::finished).toList();
+    int lastRound = shortfallRounds.stream().max(Integer::compare).orElse(0);
     FailedAttempts failures = failuresByTrialId.get(trialId);
     // A planned harness fault and an existing cluster would be the same on any machine.
-    if (finished.size() < SLOW_ROUND_COUNT
-        || finished.size() + 1 >= settings.fault().count()
-        || !finished.subList(finished.size() - SLOW_ROUND_COUNT, finished.size()).stream()
-            .allMatch(round -> round.reasons().contains(Reason.UNDER_LOAD))
+    if (lastRound + 1 >= settings.fault().count()
+        || !IntStream.range(0, SLOW_ROUND_COUNT)
+            .allMatch(age -> shortfallRounds.contains(lastRound - age))
         || !settings.harnessFaults().isEmpty()
         || settings.database().cluster() != null
         || (failures != null && failures.degradedCount >= MAX_BLAMING_ATTEMPTS)) {

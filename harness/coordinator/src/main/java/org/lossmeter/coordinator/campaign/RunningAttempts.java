@@ -162,7 +162,7 @@ final class RunningAttempts implements AutoCloseable {
                   key.trialId(),
                   handle.settings,
                   handle.placement,
-                  Objects.requireNonNull(runners.get(key)).listRoundFindings(),
+                  Objects.requireNonNull(runners.get(key)).listShortfallRounds(),
                   context.getFleet()::listAvailableMachines)) {
             context.logLine(
                 "%s: the load falls short in every recent round on %s, so other machines run the remaining rounds."

@@ -8,6 +8,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,11 +21,8 @@ import org.lossmeter.coordinator.campaign.Admission.Start;
 import org.lossmeter.coordinator.fleet.Reservations;
 import org.lossmeter.coordinator.fleet.SlowMachines;
 import org.lossmeter.coordinator.placement.MachineLoad;
-import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
-import org.lossmeter.result.Reasons;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.settings.Role;
@@ -150,7 +150,7 @@ class AdmissionTest {
   @ParameterizedTest
   @CsvSource({
     "7, ccuuu, true",
-    "7, cuuuc, false",
+    "7, ccuuc, false",
     "7, uucuu, false",
     "7, ccccccccuuu, false",
     "1, ccuuu, false"
@@ -159,21 +159,18 @@ class AdmissionTest {
       int machineCount, String rounds, boolean expected) {
     addMachines(machineCount);
     Start start = startTrials(trials.subList(0, 1)).get(0);
-    List<RoundFindings> findings = new ArrayList<>();
-    for (int index = 0; index < rounds.length(); index++) {
-      Reasons reasons = new Reasons();
-      if (rounds.charAt(index) == 'u') {
-        reasons.addDetail(Reason.UNDER_LOAD, "");
-      }
-      findings.add(reasons.toFindings(index + 1, /* finished= */ true));
-    }
+    Set<Integer> shortfallRounds =
+        IntStream.rangeClosed(1, rounds.length())
+            .filter(number -> rounds.charAt(number - 1) == 'u')
+            .boxed()
+            .collect(Collectors.toSet());
 
     assertThat(
             admission.shouldMoveAttempt(
                 start.trial().id(),
                 start.trial().settings(),
                 start.placement(),
-                findings,
+                shortfallRounds,
                 this::listMachines))
         .isEqualTo(expected);
   }

@@ -2,21 +2,21 @@ package org.lossmeter.coordinator.campaign;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.campaign.Admission.Start;
 import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.recording.Reason;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Continuation;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.FinishedPart;
-import org.lossmeter.result.Reasons;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.Role;
@@ -42,9 +42,9 @@ record FleetAttempts(
 
   record Outcome(double endSeconds, AttemptSummary summary) {}
 
-  /** {@code shouldMove} gets the findings after each slow round. */
+  /** {@code shouldMove} gets the numbers of the slow rounds after each of them. */
   Outcome runAttempt(
-      Start start, AttemptKey key, double startSeconds, Predicate<List<RoundFindings>> shouldMove) {
+      Start start, AttemptKey key, double startSeconds, Predicate<Set<Integer>> shouldMove) {
     TrialSettings settings = start.trial().createAttemptSettings(key.number());
     Outcome outcome = decideOutcome(start, settings, startSeconds, shouldMove);
     AttemptSummary summary = outcome.summary;
@@ -65,7 +65,7 @@ record FleetAttempts(
       Start start,
       TrialSettings settings,
       double startSeconds,
-      Predicate<List<RoundFindings>> shouldMove) {
+      Predicate<Set<Integer>> shouldMove) {
     int roundCount = settings.fault().count();
     double roundSeconds =
         (double) ResourceModel.estimateDuration(settings).toSeconds()
@@ -111,14 +111,10 @@ record FleetAttempts(
   }
 
   private static int countRoundsUntilMove(
-      int cleanCount, int roundCount, Predicate<List<RoundFindings>> shouldMove) {
-    List<RoundFindings> rounds = new ArrayList<>();
-    for (int number = 1; number < roundCount; number++) {
-      Reasons reasons = new Reasons();
-      if (number > cleanCount) {
-        reasons.addDetail(Reason.UNDER_LOAD, "the machine is slow");
-      }
-      rounds.add(reasons.toFindings(number, /* finished= */ true));
+      int cleanCount, int roundCount, Predicate<Set<Integer>> shouldMove) {
+    Set<Integer> rounds = new HashSet<>();
+    for (int number = cleanCount + 1; number < roundCount; number++) {
+      rounds.add(number);
       if (shouldMove.test(rounds)) {
         return number + 1;
       }
