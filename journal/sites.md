@@ -20,7 +20,7 @@ losing that site loses what was under way. No trial could show that, or what the
 
 - A partition of a site with one etcd member was `fault_missed`, because the nodes across it talked to another member. A link to a store's member now needs a connection only if the step cuts
   its client off from all members. Each target still needs affected traffic.
-- The first `site-power-cut` always restarted the site after the promotion. Under three Sentinels, the old primary then took writes again in 2 of 3 rounds, which mixes two faults. The site now returns early only if acks need a replica.
+- The first `site-power-cut` always restarted the site after the promotion. Under three Sentinels, the old primary then took writes again in 2 of 3 rounds, which mixes two faults. The site now returns early only if acks need a replica, and then without its primary if it has another node.
 - The report called the cause of the loss unknown, and now names `lost_site`.
 
 Sites are part of the digest under which trials are pooled, but not of a profile's fingerprint. A loss under one layout therefore withholds a yes from another layout of the same servers.

@@ -3,4 +3,4 @@
 - {<<: *on-ack, name: fault, action: power-cut, target: primary-site, auto_restart: false}
 - {action: heal}
 - {action: wait, until: promotion}
-- {action: restart, target: "targets-of:fault"${acks_await_replica:-, unless: promotion}}
+- {action: restart, target: primary-site-standby${acks_await_replica:-, unless: promotion}}

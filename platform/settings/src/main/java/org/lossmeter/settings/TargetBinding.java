@@ -81,6 +81,10 @@ public final class TargetBinding {
       namesBySelector.put(SITE_PREFIX + site, members);
       if (members.contains(primary)) {
         namesBySelector.put(PRIMARY_SITE, members);
+        boolean hasReplica = members.stream().anyMatch(replicas::contains);
+        namesBySelector.put(
+            PRIMARY_SITE + "-standby",
+            members.stream().filter(name -> !(hasReplica && name.equals(primary))).toList());
       }
     }
   }
@@ -149,7 +153,7 @@ public final class TargetBinding {
               // The clients record the loss, so they share only their site's link faults.
               boolean sparesClients =
                   !step.affectsLinks()
-                      && (selector.startsWith(SITE_PREFIX) || selector.equals(PRIMARY_SITE));
+                      && (selector.startsWith(SITE_PREFIX) || selector.startsWith(PRIMARY_SITE));
               return names.stream().filter(name -> !(sparesClients && clients.contains(name)));
             })
         .distinct();

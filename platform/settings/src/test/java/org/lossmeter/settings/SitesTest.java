@@ -35,6 +35,8 @@ class SitesTest {
           database-1 | action: power-cut, target: site:east-1                 | database-1 database-2
           database-1 | action: power-cut, target: site:West                   | database-3 failover-manager
           database-3 | action: power-cut, target: primary-site                | database-3 failover-manager
+          database-1 | action: power-cut, target: primary-site-standby        | database-2
+          database-3 | action: power-cut, target: primary-site-standby        | database-3 failover-manager
           database-2 | action: link-stall, target: primary-site, peers: peers | database-1 database-2 worker-1
           """)
   void siteSelectsItsWorkersOnlyInALinkStep(String primary, String step, String expected) {
