@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,8 +20,10 @@ import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -47,6 +50,24 @@ class RunningFindingsTest {
     assertThat(late.allocatedBytes()).isLessThan(early.allocatedBytes() * 5 / 4);
     assertThat(RoundFindings.sumLossBounds(running.listFindings()))
         .isEqualTo(new LossBounds(3_000, 3_000));
+  }
+
+  @Test
+  void listsTheRoundsThatOfferedTooLittleLoad() {
+    for (long offeredCount : List.of(1_000L, 500L, 1_000L, 970L, 969L)) {
+      HistorySegment segment = history.closeRound(0);
+      TrialRecord trial = segment.recording().trial();
+      Observations observed = Objects.requireNonNull(trial.observations());
+      HarnessObservation load = new HarnessObservation(1_000, offeredCount, Map.of(), 0);
+      Observations changed =
+          observed.withRounds(
+              observed.rounds().stream().map(round -> round.withHarness(load)).toList());
+      addSegment(
+          new HistorySegment(
+              segment.id(), segment.recording().withTrial(trial.withObservations(changed))));
+    }
+
+    assertThat(running.listShortfallRounds()).containsExactlyInAnyOrder(2, 5);
   }
 
   @Test
