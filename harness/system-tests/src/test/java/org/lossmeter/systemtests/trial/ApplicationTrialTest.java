@@ -55,7 +55,11 @@ class ApplicationTrialTest {
             "perl-payments",
             "fault.count=2",
             "database.nodes=2",
-            "failover.require_quorum=false")) {
+            "failover.require_quorum=false",
+            // With several fsyncs for each transaction, a replica on a slow disk never catches up.
+            "replication.ack_point=receive",
+            "database.settings.sync_binlog=0",
+            "database.settings.innodb_flush_log_at_trx_commit=2")) {
       JsonNode result = trial.awaitResult(3);
 
       assertThat(result.at("/rounds/1/new_primary").asText()).isEqualTo("database-1");
