@@ -26,6 +26,9 @@ nine trials in `cases.yaml` were written after their first explanations had been
 - `unsynced_replica` occurred in no trial.
 - Two later Redis trials under Sentinel needed no new rule. A switchover lost 12,181 writes as `two_primaries` with
   `async_replication`, and a primary that restarted empty before detection lost 5,485 as `replaced_disk`.
+- Wrong guess: a deposed primary that waits for a replica acknowledges nothing. Sentinel fences no node, so the other replica confirms
+  the old primary's writes until it is repointed. Such a loss had no cause. If no other cause applies and the manager is not the
+  built-in one, any ack of the old primary after the promotion now gives `two_primaries`.
 
 ## Fixes that run on users' files
 

@@ -416,6 +416,18 @@ class DiagnosisTest {
         .isEqualTo("two_primaries restarted_primary");
   }
 
+  /** The link heals after the promotion, and the other replica still follows the old primary. */
+  @ParameterizedTest
+  @CsvSource({"14900,''", "15200,two_primaries", "16000,two_primaries"})
+  void findsAcksThatAnotherReplicaConfirmedAfterAnUnfencedPromotion(
+      long lastAckMillis, String expected) {
+    failOver(10_000, "first");
+    addStep("link-stall", OLD, NEW, OTHER);
+    addAcks(OLD, lastAckMillis - 100, lastAckMillis);
+
+    assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
+  }
+
   @Test
   void doesNotBlameAsyncForEmptyRestartedPrimary() {
     addAcks(OLD, 0, 10_000);

@@ -229,7 +229,7 @@ final class CauseFinder {
       found.addAll(copies.listRestartCauses());
     }
     return found.isEmpty() && findChangedSetting(node).isEmpty()
-        ? acks.findCancelledGroup().stream().toList()
+        ? acks.findCancelledGroup().or(acks::findUnfencedPromotion).stream().toList()
         : found;
   }
 }

@@ -128,6 +128,18 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
   }
 
   Optional<LossCause> findTwoPrimaries() {
+    return findAcksAfter(successor.millis() + IN_FLIGHT_MILLIS);
+  }
+
+  /**
+   * A tool that fences no node may leave the old primary a replica that confirms its writes. Those
+   * acks cannot be told from replies in flight, so this cause applies only by elimination.
+   */
+  Optional<LossCause> findUnfencedPromotion() {
+    return round.hasBuiltinManager() ? Optional.empty() : findAcksAfter(successor.millis());
+  }
+
+  private Optional<LossCause> findAcksAfter(long startMillis) {
     // A later election may make the node the only primary again.
     long untilMillis =
         round.listPromotions().stream()
@@ -139,10 +151,7 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
                             || round.history().listPrimaries(promotion.millis()).size() == 1))
             .mapToLong(promotion -> promotion.millis() - POLL_DELAY_MILLIS)
             .reduce(round.endMillis(), Math::min);
-    return round
-        .acks()
-        .findLastAck(node, successor.millis() + IN_FLIGHT_MILLIS, untilMillis)
-        .stream()
+    return round.acks().findLastAck(node, startMillis, untilMillis).stream()
         .mapToObj(
             millis ->
                 LossCause.of(
