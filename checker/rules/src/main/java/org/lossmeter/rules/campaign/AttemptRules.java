@@ -102,6 +102,15 @@ public final class AttemptRules {
     return rounds.conclusive() == 0 && rounds.uncovered() == 0 && !isUnresolved(attempt);
   }
 
+  /**
+   * Returns whether the attempt's downtime and latency count. A fault without a failover is rerun,
+   * but its downtime is the database's, and often the longest.
+   */
+  public static boolean countsForTimings(AttemptSummary attempt) {
+    return !isReplaceable(attempt)
+        || (hasJudgedRounds(attempt) && attempt.evidence().faultBegan() && attempt.reasons().contains(Reason.NO_FAILOVER));
+  }
+
   /** Returns whether a valid attempt ended before its fault, and found nothing. */
   public static boolean isEmptyBeforeFault(AttemptSummary attempt) {
     return !attempt.evidence().faultBegan()

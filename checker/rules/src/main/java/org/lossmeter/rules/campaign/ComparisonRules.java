@@ -129,7 +129,7 @@ public final class ComparisonRules {
             .map(
                 trial ->
                     trial.attempts().stream()
-                        .filter(attempt -> !AttemptRules.isReplaceable(attempt))
+                        .filter(AttemptRules::countsForTimings)
                         .flatMap(attempt -> metric.listValues(attempt.diagnosis()).stream())
                         .mapToLong(Long::longValue)
                         .sorted()

@@ -40,7 +40,7 @@ public final class ThresholdRules {
       CampaignRow row, List<TrialSummary> trials, Threshold threshold) {
     List<Long> values = new ArrayList<>();
     for (AttemptSummary attempt : TrialSummary.listAttempts(trials)) {
-      if (!AttemptRules.isReplaceable(attempt)) {
+      if (AttemptRules.countsForTimings(attempt)) {
         values.addAll(threshold.metric().listValues(attempt.diagnosis()));
         if (threshold.metric() == RoundMetric.DOWNTIME) {
           attempt

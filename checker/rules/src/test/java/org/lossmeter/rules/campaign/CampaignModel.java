@@ -29,6 +29,7 @@ import org.lossmeter.result.FinishedPart;
 import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
@@ -61,6 +62,7 @@ final class CampaignModel {
     String id = "attempt";
     long seed;
     Verdict verdict = Verdict.ZERO_LOSS;
+    List<Reason> reasons = List.of();
     int planned = 100;
     int conclusive = 100;
     int withLoss;
@@ -151,7 +153,7 @@ final class CampaignModel {
           Objects.requireNonNullElse(settingsDigest, plannedDigest),
           id,
           verdict,
-          List.of(),
+          reasons,
           List.of(),
           valid
               ? new Counts(

@@ -8,9 +8,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.RoundMetric;
 import org.lossmeter.result.Threshold;
 import org.lossmeter.result.ThresholdCheck;
+import org.lossmeter.result.Verdict;
 
 class ThresholdRulesTest {
   private final CampaignModel model = new CampaignModel();
@@ -35,6 +37,32 @@ class ThresholdRulesTest {
 
     assertThat(checkDowntime(50, 1000).passed()).isTrue();
     assertThat(checkDowntime(100, Long.MAX_VALUE - 1).passed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_FAILOVER,true,9000000",
+    "NO_FAILOVER,false," + ThresholdCheck.UNBOUNDED,
+    "HARNESS_STALLED,true,1000000"
+  })
+  void rerunDoesNotReplaceTheDowntimeOfARoundWithoutAFailover(
+      Reason reason, boolean writesResumed, long expectedMicros) {
+    model.addTrial(
+        "safe",
+        Expectation.ZERO_LOSS,
+        List.of(
+            attempt -> {
+              attempt.verdict = Verdict.INCONCLUSIVE;
+              attempt.reasons = List.of(reason);
+              attempt.conclusive = 0;
+              attempt.diagnosis =
+                  writesResumed
+                      ? Diagnosis.NONE.withTotalDowntimeMillis(List.of(9000L))
+                      : Diagnosis.NONE.withUnrecoveredRounds(List.of(1));
+            },
+            rerun -> rerun.diagnosis = Diagnosis.NONE.withTotalDowntimeMillis(List.of(1000L))));
+
+    assertThat(checkDowntime(100, 6_000_000).valueMicros()).isEqualTo(expectedMicros);
   }
 
   @Test

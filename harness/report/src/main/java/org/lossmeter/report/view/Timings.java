@@ -52,11 +52,11 @@ public record Timings(
     }
   }
 
-  /** Leaves out the attempts that a rerun replaced. */
+  /** See {@link AttemptRules#countsForTimings}. */
   public static Timings ofAttempts(List<AttemptSummary> attempts) {
     return of(
         attempts.stream()
-            .filter(attempt -> !AttemptRules.isReplaceable(attempt))
+            .filter(AttemptRules::countsForTimings)
             .map(AttemptSummary::diagnosis)
             .toList());
   }
