@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.report.comparison.CampaignComparison;
@@ -70,8 +71,8 @@ class ComparisonTest {
 
   @Test
   void keepsTheDigestIfOnlyTheOrderOfTheOptionsChanged() throws IOException {
-    setOptions(first, "on", "size = 1", "size = 2");
-    setOptions(second, "on", "size = 2", "size = 1");
+    setOptions(first, "on", "size = 1", "count = 2");
+    setOptions(second, "on", "count = 2", "size = 1");
     first.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
     second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
 
@@ -173,6 +174,99 @@ class ComparisonTest {
                 CampaignComparison.of(
                     old, new CampaignComparison.Selection(second.directory, null, after)))
         .hasMessageEndingWith("has no profile 'old'; expected one of new");
+  }
+
+  @Test
+  void namesAChangedFaultSettingBetweenTwoProfilesOfOneCampaign() throws IOException {
+    CampaignResult result =
+        first
+            .planTrial("short", ZERO_LOSS, "fault.type=replica-lag", "fault.duration=1s")
+            .addAttempts(CLEAN)
+            .planTrial("long", ZERO_LOSS, "fault.type=replica-lag", "fault.duration=2s")
+            .addAttempts(CLEAN)
+            .build();
+
+    ProfileComparison profile =
+        CampaignComparison.of(
+                new CampaignComparison.Selection(first.directory, "short", result),
+                new CampaignComparison.Selection(first.directory, "long", result))
+            .profiles()
+            .get(0);
+
+    assertThat(profile.changes())
+        .containsExactly(new ValueChange(ValueChange.Kind.SETTING, "fault.duration", "1s", "2s"));
+    assertThat(profile.faults())
+        .singleElement()
+        .satisfies(fault -> assertThat(fault.downtimeMicros().change()).isNotNull());
+  }
+
+  @Test
+  void pairsAFaultWhoseLabelChangedBecauseAnotherOfItsTypeWasAdded() throws IOException {
+    first
+        .planTrial("safe", ZERO_LOSS, "fault.type=replica-lag", "fault.duration=1s")
+        .addAttempts(CLEAN);
+    second
+        .planTrial("safe", ZERO_LOSS, "fault.type=replica-lag", "fault.duration=2s")
+        .addAttempts(CLEAN)
+        .planTrial("safe", ZERO_LOSS, "fault.type=replica-lag", "fault.duration=1s")
+        .addAttempts(CLEAN);
+
+    assertThat(describeChanges(first.build(), second.build()))
+        .isEqualTo("Under replica-lag (duration=2s), 0 lost in 1 failover; previously not run.");
+  }
+
+  @Test
+  void namesAnOptionWhoseValuesWereReorderedBesideAnotherChange() throws IOException {
+    setOptions(first, "on", "size = 1", "size = 2", "count = 1");
+    setOptions(second, "on", "size = 2", "size = 1", "count = 2");
+    first.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles().get(0).changes())
+        .containsExactly(
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "count", "1", "2"),
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "size", "1; 2", "2; 1"));
+  }
+
+  @Test
+  void optionThatALaterLineOverridesIsNotCalledUnset() throws IOException {
+    setOptions(first, "on", "size 1", "# ignored by the server: old_option");
+    setOptions(second, "on", "size 1", "size 2");
+    first.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles().get(0).changes())
+        .containsExactly(
+            new ValueChange(
+                ValueChange.Kind.SERVER_FILE, "old_option", "ignored by the server", null),
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "size", "1", "1; 2"));
+  }
+
+  @Test
+  void spellingsOfAnOptionShareOneName() throws IOException {
+    setOptions(first, "on", "cache_size = 1G", "log_size = 1G");
+    setOptions(second, "on", "cache_size = 1G", "log-size = 1G", "cache-size = 2G");
+    first.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles().get(0).changes())
+        .containsExactly(
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "cache_size", "1G", "1G; 2G"));
+  }
+
+  @Test
+  void commitContractIsComparedOnlyIfBothSidesRecordedIt() throws IOException {
+    first.planTrial("unrecorded", ZERO_LOSS).addAttempts(CLEAN);
+    first.server = first.server.withCommitContract(new CommitContract(null, null, false, 0));
+    first.planTrial("recorded", ZERO_LOSS).addAttempts(CLEAN);
+    second.server = second.server.withCommitContract(new CommitContract(null, null, true, 0));
+    second.planTrial("unrecorded", ZERO_LOSS).addAttempts(CLEAN);
+    second.planTrial("recorded", ZERO_LOSS).addAttempts(CLEAN);
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles())
+        .filteredOn(profile -> !profile.changes().isEmpty())
+        .extracting(ProfileComparison::findProfileName)
+        .containsExactly("recorded");
   }
 
   private static CampaignResult markUntilAnswer(CampaignResult result) {

@@ -108,7 +108,9 @@ public final class AttemptRules {
    */
   public static boolean countsForTimings(AttemptSummary attempt) {
     return !isReplaceable(attempt)
-        || (hasJudgedRounds(attempt) && attempt.evidence().faultBegan() && attempt.reasons().contains(Reason.NO_FAILOVER));
+        || (hasJudgedRounds(attempt)
+            && attempt.evidence().faultBegan()
+            && attempt.reasons().contains(Reason.NO_FAILOVER));
   }
 
   /** Returns whether a valid attempt ended before its fault, and found nothing. */

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.settings.reader.FaultReader;
 
 /**
  * One side of a comparison: profiles of one campaign.
@@ -39,18 +42,37 @@ public record ComparisonSide(
         .toList();
   }
 
-  /** Returns the rows by their fault's label. A fault has several only if its servers differ. */
-  Map<String, List<CampaignRow>> indexRows() {
+  /** Returns the first row of each fault. A fault has several only if its servers differ. */
+  List<CampaignRow> listFaults() {
     return Lists.groupBy(
-        views.stream().flatMap(view -> view.getProfile().rows().stream()).toList(),
-        Phrases::describeFault);
+            views.stream().flatMap(view -> view.getProfile().rows().stream()).toList(),
+            Phrases::describeFault)
+        .values()
+        .stream()
+        .map(rows -> rows.get(0))
+        .toList();
+  }
+
+  /** Omits a preset's steps, which follow from the other settings. */
+  Map<String, String> readSettings(CampaignRow row) {
+    Map<String, String> values =
+        RecordedSettings.flattenSettings(RecordedSettings.findSettings(row, settingsByDigest));
+    if (FaultReader.isPreset(row.fault())) {
+      values.remove("fault.steps");
+    }
+    return values;
   }
 
   List<TrialSummary> listTrials() {
     return views.stream().flatMap(view -> view.getProfile().trials().stream()).toList();
   }
 
-  List<TrialSummary> listTrials(String faultLabel) {
+  /** Returns the trials of all rows with the label of {@code fault}; empty if it is null. */
+  List<TrialSummary> listTrials(@Nullable CampaignRow fault) {
+    if (fault == null) {
+      return List.of();
+    }
+    String faultLabel = Phrases.describeFault(fault);
     return views.stream()
         .flatMap(
             view ->

@@ -1,10 +1,8 @@
 package org.lossmeter.report.comparison;
 
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.view.Timings;
 import org.lossmeter.result.Answer;
@@ -81,16 +79,19 @@ public record ProfileComparison(
   }
 
   public static ProfileComparison of(ComparisonSide a, ComparisonSide b) {
-    Set<String> faultLabels = new LinkedHashSet<>(b.indexRows().keySet());
-    faultLabels.addAll(a.indexRows().keySet());
     double correlation = Math.max(a.findCorrelation(), b.findCorrelation());
     return new ProfileComparison(
         Side.of(a),
         Side.of(b),
         ValueChanges.listChanges(a, b),
-        faultLabels.stream()
+        FaultPair.pairFaults(a, b).stream()
             .map(
-                label -> compareFault(label, a.listTrials(label), b.listTrials(label), correlation))
+                pair ->
+                    compareFault(
+                        pair.formatLabel(),
+                        a.listTrials(pair.a()),
+                        b.listTrials(pair.b()),
+                        correlation))
             .toList(),
         ComparisonRules.compareMetric(RoundMetric.LATENCY_P50, a.listTrials(), b.listTrials()),
         ComparisonRules.compareMetric(RoundMetric.LATENCY_P99, a.listTrials(), b.listTrials()),

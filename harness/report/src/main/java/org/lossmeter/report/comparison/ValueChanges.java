@@ -1,6 +1,6 @@
 package org.lossmeter.report.comparison;
 
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -15,23 +15,27 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.recording.observation.ConfigurationObservation;
-import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.report.comparison.ValueChange.Kind;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialSummary;
-import org.lossmeter.settings.reader.FaultReader;
 
 /** Names each setting, version and assumption that differs between two profiles. */
 final class ValueChanges {
   /** Splits an option in any server's syntax into its name and its value. */
   private static final Pattern OPTION = Pattern.compile("(\\S+?)(?: = |: | )(.*)", Pattern.DOTALL);
 
+  /** An adapter's remark on an option, followed by the option's name. */
+  private static final Pattern REMARK = Pattern.compile("^# ([^:]+): (\\S+)");
+
   private final ComparisonSide a;
   private final ComparisonSide b;
   private final Set<ValueChange> changes = new LinkedHashSet<>();
+
+  /** The first spelling of each option of both sides, by its normalized name. */
+  private final Map<String, String> spellingsByOption = new HashMap<>();
 
   private ValueChanges(ComparisonSide a, ComparisonSide b) {
     this.a = a;
@@ -57,45 +61,31 @@ final class ValueChanges {
   }
 
   private void compareSettings() {
-    Map<String, List<CampaignRow>> rowsA = a.indexRows();
-    Map<String, List<CampaignRow>> rowsB = b.indexRows();
-    rowsB.forEach(
-        (fault, after) -> {
-          List<CampaignRow> before = rowsA.get(fault);
-          if (before != null && !after.get(0).unplannedDatabaseFault()) {
-            compareValues(
-                Kind.SETTING, readSettings(a, before.get(0)), readSettings(b, after.get(0)));
-            compareValues(
-                Kind.CAMPAIGN,
-                Map.of("repeats", describeRepeats(a, fault)),
-                Map.of("repeats", describeRepeats(b, fault)));
-          }
-        });
-    if (Collections.disjoint(rowsA.keySet(), rowsB.keySet())) {
-      Map<String, String> before = readSettings(a, rowsA.values().iterator().next().get(0));
-      Map<String, String> after = readSettings(b, rowsB.values().iterator().next().get(0));
+    boolean paired = false;
+    for (FaultPair pair : FaultPair.pairFaults(a, b)) {
+      if (pair.a() != null && pair.b() != null && !pair.b().unplannedDatabaseFault()) {
+        paired = true;
+        compareValues(Kind.SETTING, a.readSettings(pair.a()), b.readSettings(pair.b()));
+        compareValues(
+            Kind.CAMPAIGN,
+            Map.of("repeats", describeRepeats(a, pair.a())),
+            Map.of("repeats", describeRepeats(b, pair.b())));
+      }
+    }
+    if (!paired) {
+      Map<String, String> before = a.readSettings(a.listFaults().get(0));
+      Map<String, String> after = b.readSettings(b.listFaults().get(0));
       Stream.of(before, after)
           .forEach(values -> values.keySet().removeIf(key -> key.startsWith("fault.")));
       compareValues(Kind.SETTING, before, after);
     }
   }
 
-  private static String describeRepeats(ComparisonSide side, String fault) {
+  private static String describeRepeats(ComparisonSide side, CampaignRow fault) {
     return side.untilAnswer()
         ? "--until-answer"
         : Long.toString(
             side.listTrials(fault).stream().map(TrialSummary::trialId).distinct().count());
-  }
-
-  /** Omits a preset's steps, which follow from the other settings. */
-  private static Map<String, String> readSettings(ComparisonSide side, CampaignRow row) {
-    Map<String, String> values =
-        RecordedSettings.flattenSettings(
-            RecordedSettings.findSettings(row, side.settingsByDigest()));
-    if (FaultReader.isPreset(row.fault())) {
-      values.remove("fault.steps");
-    }
-    return values;
   }
 
   /** The digest of the user's options is listed only if no named value explains it. */
@@ -116,16 +106,17 @@ final class ValueChanges {
                     view.getServers().commitContracts().stream()
                         .map(contract -> '"' + Phrases.describeContract(contract) + '"')
                         .collect(Collectors.joining(" or "))));
-    List<String> linesA = listConfigurationLines(a);
-    List<String> linesB = listConfigurationLines(b);
-    Map<String, String> removed = indexOptions(linesA, linesB);
-    Map<String, String> added = indexOptions(linesB, linesA);
+    // Recordings of earlier formats have no commit contract.
+    changes.removeIf(
+        change -> change.kind() == Kind.CLIENTS && (change.a() == null || change.b() == null));
+    Map<String, String> optionsA = indexOptions(a);
+    Map<String, String> optionsB = indexOptions(b);
     // Recordings of earlier formats have a digest and no lines.
     boolean legacy =
         Stream.of(a, b)
             .flatMap(side -> side.views().stream())
             .anyMatch(view -> view.getProfile().hasLegacyFormat());
-    if (legacy || (removed.isEmpty() && added.isEmpty())) {
+    if (legacy || optionsA.equals(optionsB)) {
       return;
     }
     changes.removeIf(change -> change.name().startsWith(ConfigurationObservation.DIGEST_SETTING));
@@ -134,11 +125,11 @@ final class ValueChanges {
             .filter(change -> change.kind() == Kind.SERVER)
             .map(change -> normalizeName(change.name()))
             .collect(Collectors.toSet());
-    Stream.of(removed, added)
+    Stream.of(optionsA, optionsB)
         .forEach(
             options ->
                 options.keySet().removeIf(name -> reportedNames.contains(normalizeName(name))));
-    compareValues(Kind.SERVER_FILE, removed, added);
+    compareValues(Kind.SERVER_FILE, optionsA, optionsB);
   }
 
   private static Map<String, String> listReported(ProfileView view) {
@@ -167,18 +158,17 @@ final class ValueChanges {
         .toList();
   }
 
-  /** Returns the options of {@code lines} that {@code otherLines} lacks, by name. */
-  private static Map<String, String> indexOptions(List<String> lines, List<String> otherLines) {
+  /** Returns all values of each option in their order, because a later one may override. */
+  private Map<String, String> indexOptions(ComparisonSide side) {
     Map<String, String> options = new TreeMap<>();
-    for (String line : lines) {
-      if (!otherLines.contains(line)) {
-        Matcher option = OPTION.matcher(line);
-        boolean hasValue = option.matches();
-        options.merge(
-            hasValue ? option.group(1) : line,
-            hasValue ? option.group(2) : "set",
-            (first, second) -> first + "; " + second);
-      }
+    for (String line : listConfigurationLines(side)) {
+      Matcher option = OPTION.matcher(REMARK.matcher(line).replaceFirst("$2 = $1"));
+      boolean hasValue = option.matches();
+      String name = hasValue ? option.group(1) : line;
+      options.merge(
+          spellingsByOption.computeIfAbsent(normalizeName(name), absent -> name),
+          hasValue ? option.group(2) : "set",
+          (first, second) -> first + "; " + second);
     }
     return options;
   }
