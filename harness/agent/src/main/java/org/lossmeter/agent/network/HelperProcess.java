@@ -3,8 +3,11 @@ package org.lossmeter.agent.network;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.IOUtils;
 import org.lossmeter.network.LinkControl;
 import org.lossmeter.process.ControlServer;
 import org.lossmeter.process.RoleProcessHandle;
@@ -55,6 +58,13 @@ final class HelperProcess {
       throw new IOException("the process of " + description + " has exited");
     }
     return process.pid();
+  }
+
+  /** Lets the process exit by itself, and kills it after {@code timeout}. */
+  void closeInput(Duration timeout) {
+    IOUtils.closeQuietly(process.getOutputStream());
+    process.onExit().completeOnTimeout(process, timeout.toMillis(), TimeUnit.MILLISECONDS).join();
+    stopProcess();
   }
 
   void stopProcess() {

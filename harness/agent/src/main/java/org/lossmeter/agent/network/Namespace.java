@@ -3,6 +3,7 @@ package org.lossmeter.agent.network;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,15 +12,38 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.process.Commands;
 
 /**
- * An anonymous network namespace. The kernel removes it with the last process in it. Without root,
- * it belongs to a user namespace in which the agent's user is root.
+ * An anonymous network namespace. Its processes are killed when it is released or the agent dies,
+ * and the kernel then removes it. Without root, it belongs to a user namespace in which the agent's
+ * user is root.
  */
 final class Namespace {
   /** Root stays outside a user namespace, so that it can start servers as another user. */
   private static final boolean AGENT_IS_ROOT = readOwnId("unix:uid") == 0;
 
-  private static final List<String> HOLDER_COMMAND =
-      List.of("sh", "-c", "echo " + HelperProcess.READY_LINE + "; read -r _", "lossmeter-network");
+  private static final String HOLD_SCRIPT = "echo " + HelperProcess.READY_LINE + "; read -r _";
+
+  /**
+   * Only for a process that has just created its network namespace. It finds the processes that a
+   * user's program has detached from their process tree. A further pass kills those that were
+   * forked during the previous one.
+   */
+  private static final String HOLD_AND_KILL_SCRIPT =
+      """
+      trap '' HUP INT TERM
+      %s
+      for _ in 1 2 3; do
+        found=
+        for process in /proc/[0-9]*; do
+          if [ "$process/ns/net" -ef /proc/self/ns/net ] && ! [ "$process" -ef /proc/self ]; then
+            kill -s KILL "${process#/proc/}" && found=true
+          fi
+        done
+        [ "$found" ] || break
+      done
+      """
+          .formatted(HOLD_SCRIPT);
+
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
   private final HelperProcess holder;
   private @Nullable HelperProcess userHolder;
@@ -27,7 +51,7 @@ final class Namespace {
   private Namespace(List<String> prefix, Path directory) throws IOException {
     holder =
         HelperProcess.startProcess(
-            new ProcessBuilder(concatCommands(prefix, HOLDER_COMMAND))
+            new ProcessBuilder(createHolderCommand(prefix, HOLD_AND_KILL_SCRIPT))
                 .directory(directory.toFile()),
             "a network namespace");
   }
@@ -84,7 +108,7 @@ final class Namespace {
               "--map-group=" + readOwnId("unix:gid"));
       userHolder =
           HelperProcess.startProcess(
-              new ProcessBuilder(wrapAdminCommand(concatCommands(prefix, HOLDER_COMMAND))),
+              new ProcessBuilder(wrapAdminCommand(createHolderCommand(prefix, HOLD_SCRIPT))),
               "a user namespace");
     }
     return userHolder;
@@ -106,7 +130,7 @@ final class Namespace {
     if (userHolder != null) {
       userHolder.stopProcess();
     }
-    holder.stopProcess();
+    holder.closeInput(RELEASE_TIMEOUT);
   }
 
   /** Returns a command that runs {@code command} with the right to configure this namespace. */
@@ -117,6 +141,10 @@ final class Namespace {
       prefix.addAll(List.of("--user", "--preserve-credentials"));
     }
     return concatCommands(prefix, command);
+  }
+
+  private static List<String> createHolderCommand(List<String> prefix, String script) {
+    return concatCommands(prefix, List.of("sh", "-c", script, "lossmeter-network"));
   }
 
   private static List<String> concatCommands(List<String> prefix, List<String> command) {

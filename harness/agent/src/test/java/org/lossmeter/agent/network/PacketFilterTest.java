@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,8 +49,8 @@ class PacketFilterTest {
     }
   }
 
-  @BeforeEach
-  void requireNamespaces() {
+  @BeforeAll
+  static void requireNamespaces() {
     try {
       NamespaceBackend.checkMachine(
           SettingsLoader.load(null, List.of("conditions.network=namespace"), 2));
