@@ -39,7 +39,7 @@ class CommandToolTest {
                   .setExecutable(true))
           .isTrue();
     }
-    for (String name : List.of("script.sh", "listed.conf", "absolute.conf", "version")) {
+    for (String name : List.of("script.sh", "listed.conf", "absolute.conf", "option.conf", "version")) {
       Files.writeString(directory.resolve(name), "1");
     }
   }
@@ -64,11 +64,11 @@ class CommandToolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"daemon", "script.sh", "listed.conf", "absolute.conf", "version"})
+  @CsvSource({"daemon", "script.sh", "listed.conf", "absolute.conf", "option.conf", "version"})
   void digestCoversEveryFileAndTheVersion(String name) throws IOException {
     String entry =
-        "{start: ./daemon, setup: [sh, script.sh, '%s'], files: listed.conf, version: [sh, -c, 'cat version']}"
-            .formatted(directory.resolve("absolute.conf"));
+        "{start: ./daemon, setup: [sh, script.sh, '%s', '--config=%s'], files: listed.conf, version: [sh, -c, 'cat version']}"
+            .formatted(directory.resolve("absolute.conf"), directory.resolve("option.conf"));
     ToolDefinition original = loadSettings(entry).failover().definition();
     assertThat(loadSettings(entry).failover().definition()).isEqualTo(original);
 

@@ -85,14 +85,21 @@ record ToolBundle(
             programs.hasProgram(Program.ROUTER)));
   }
 
-  /** Returns each program, each argument that names a file, and the entry's {@code files}. */
+  /**
+   * Returns each program, each file that an argument names as {@code PATH} or {@code
+   * --option=PATH}, and the entry's {@code files}.
+   */
   private static List<String> listFiles(ToolPrograms programs, String searchPath, String prefix) {
     List<String> names = new ArrayList<>();
     for (Map.Entry<Program, List<String>> command : programs.commands().entrySet()) {
       List<String> arguments = command.getValue();
       String setting = prefix + "." + command.getKey().getLabel();
       names.add(findProgram(programs, arguments.get(0), searchPath, setting));
-      arguments.stream().skip(1).filter(argument -> isFile(programs, argument)).forEach(names::add);
+      arguments.stream()
+          .skip(1)
+          .map(argument -> argument.replaceFirst("^-[\\w-]+=", ""))
+          .filter(argument -> isFile(programs, argument))
+          .forEach(names::add);
     }
     for (String name : programs.files()) {
       if (!isFile(programs, name)) {
