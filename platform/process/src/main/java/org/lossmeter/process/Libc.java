@@ -60,6 +60,8 @@ public final class Libc {
 
   public static native int kill(int processId, int signal);
 
+  public static native int getpgid(int processId);
+
   public static native int ptrace(int request, int threadId, long address, long data);
 
   public static native int waitpid(int processId, int[] status, int options);

@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.Libc;
 import org.lossmeter.process.ProcessGroups;
 import org.lossmeter.settings.Signal;
 import org.slf4j.Logger;
@@ -126,14 +128,22 @@ final class ProcessTree {
 
   /**
    * Returns the member with the most children, and the first of several. That is the root, unless
-   * it is a wrapper script that runs the server without exec.
+   * it is a wrapper script that runs the server without exec. A member with several children in the
+   * root's process group is preferred, because a failover tool's daemon has a group of its own.
    */
   ProcessHandle findForkingServer() {
     List<ProcessHandle> handles = listHandles();
     List<ProcessHandle> parents =
         handles.stream().flatMap(handle -> handle.parent().stream()).toList();
+    ToIntFunction<ProcessHandle> childCount = handle -> Collections.frequency(parents, handle);
+    int rootGroup = Libc.getpgid(Math.toIntExact(root.pid()));
     return handles.stream()
-        .max(Comparator.comparingInt(handle -> Collections.frequency(parents, handle)))
+        .max(
+            Comparator.comparing(
+                    (ProcessHandle handle) ->
+                        childCount.applyAsInt(handle) > 1
+                            && Libc.getpgid(Math.toIntExact(handle.pid())) == rootGroup)
+                .thenComparingInt(childCount))
         .orElse(root.toHandle());
   }
 

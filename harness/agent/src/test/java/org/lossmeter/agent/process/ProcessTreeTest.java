@@ -1,0 +1,56 @@
+package org.lossmeter.agent.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProcessTreeTest {
+  /** Starts $2 children, and then prints its name $1 and its PID. */
+  private static final String FORK_SCRIPT =
+      "for _ in $(seq $2); do sleep 60 & done; echo $1 $$; wait";
+
+  @TempDir Path directory;
+
+  /** A failover tool's daemon runs below timeout(1), which leads a process group. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "exec sh -c \"$0\" sh server 5",
+        "sh -c \"$0\" sh server 5; true",
+        "setsid sh -c \"$0\" sh server 5; true",
+        "timeout 0 sh -c \"$0\" sh daemon 12 & sh -c \"$0\" sh server 5; true"
+      })
+  void findsTheServerBelowAWrapperAndBesideADaemonWithMoreChildren(String script)
+      throws IOException {
+    try (OrphanWatchdog watchdog = new OrphanWatchdog(directory)) {
+      ProcessTree tree =
+          ProcessTree.startTree(
+              new ProcessBuilder(List.of("sh", "-c", script, FORK_SCRIPT)),
+              /* hasDescendants= */ true,
+              watchdog);
+      try {
+        BufferedReader output = tree.getRoot().inputReader(UTF_8);
+        Map<String, Long> pidsByName =
+            output
+                .lines()
+                .limit(script.contains("daemon") ? 2 : 1)
+                .map(line -> line.split(" ", -1))
+                .collect(Collectors.toMap(words -> words[0], words -> Long.parseLong(words[1])));
+
+        assertThat(tree.findForkingServer().pid()).isEqualTo(pidsByName.get("server"));
+      } finally {
+        tree.killTree();
+        tree.awaitExit().join();
+      }
+    }
+  }
+}
