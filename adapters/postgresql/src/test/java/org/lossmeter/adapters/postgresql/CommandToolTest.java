@@ -39,7 +39,8 @@ class CommandToolTest {
                   .setExecutable(true))
           .isTrue();
     }
-    for (String name : List.of("script.sh", "listed.conf", "absolute.conf", "option.conf", "version")) {
+    for (String name :
+        List.of("script.sh", "listed.conf", "absolute.conf", "option.conf", "version")) {
       Files.writeString(directory.resolve(name), "1");
     }
   }
