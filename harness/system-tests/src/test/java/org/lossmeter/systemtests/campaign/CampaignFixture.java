@@ -20,12 +20,20 @@ import org.lossmeter.systemtests.LossmeterProcess;
 /** Runs campaigns of small trials in one directory. Closing it kills those that still run. */
 final class CampaignFixture implements AutoCloseable {
   private final Path directory;
-  private final List<String> fleetOptions;
+  private List<String> fleetOptions;
   private final List<LossmeterProcess> processes = new ArrayList<>();
 
   CampaignFixture(Path directory, List<String> fleetOptions) {
     this.directory = directory;
     this.fleetOptions = fleetOptions;
+  }
+
+  /** Later campaigns use {@code file}. A running one keeps following its own inventory. */
+  void selectInventory(Path file) {
+    fleetOptions =
+        fleetOptions.stream()
+            .map(option -> option.startsWith("--inventory=") ? "--inventory=" + file : option)
+            .toList();
   }
 
   void writeCampaign(int trialCount, int maxReruns, String load) throws IOException {

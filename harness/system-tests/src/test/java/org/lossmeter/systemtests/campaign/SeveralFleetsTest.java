@@ -77,8 +77,9 @@ class SeveralFleetsTest extends SimulatedCampaignFixture {
   }
 
   private void selectAgents(int fromIndex, int toIndex) throws IOException {
-    Files.write(
-        directory.resolve("fleet/inventory.yaml"),
-        Json.toBytes(Map.of("hosts", fleet.listAgents().subList(fromIndex, toIndex))));
+    fixture.selectInventory(
+        Files.write(
+            directory.resolve("fleet/inventory-%s-%s.yaml".formatted(fromIndex, toIndex)),
+            Json.toBytes(Map.of("hosts", fleet.listAgents().subList(fromIndex, toIndex)))));
   }
 }

@@ -60,6 +60,7 @@ class UntilAnswerTest extends SimulatedCampaignFixture {
     LossmeterProcess campaign = startCampaign("--until-answer", "--bound=50%", "--parallel=1");
     finishCleanTrials(1);
     SimulatedController losing = awaitNextController();
+    losing.beginFault();
     losing.publishRound(1, 7, losing.getPlan().getAgents());
     campaign.awaitStderr("Profile other lost a write, so it runs no further round.");
     losing.finishAttempt(7);
