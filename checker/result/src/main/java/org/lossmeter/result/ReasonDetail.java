@@ -25,6 +25,8 @@ public enum ReasonDetail {
   STEP_DELAYED(
       Reason.FAULT_INTERRUPTED,
       "the harness delayed step '%s' by %,d ms, past a promotion or the end of an effect"),
+  POWER_CUT_SKEWED(
+      Reason.FAULT_INTERRUPTED, "step '%s' cut the power of %s %,d ms after its first effect"),
   ROUNDS_UNFINISHED(Reason.FAULT_INTERRUPTED, "%,d of %,d rounds ran%s"),
 
   NO_PROMOTION(Reason.NO_FAILOVER, "no fault caused a promotion"),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.storage.DiscardedWrites;
 
 class PowerCutTest extends VolumeFixture {
@@ -172,6 +173,27 @@ class PowerCutTest extends VolumeFixture {
     cutPower();
 
     assertThat(runScript("cat settings; ls")).isEqualTo("newsettings");
+  }
+
+  /** The periodic flush can precede one rename by chance, so there are several files. */
+  @Test
+  void openFileThatReplacesAnotherIsNeverEmpty() throws IOException {
+    runScript("for name in a b c d e; do printf old >$name; sync $name; done");
+    startServer(
+        "[(os.write(os.open('partial', os.O_WRONLY | os.O_CREAT), b'new'),"
+            + " os.rename('partial', name)) for name in 'abcde']");
+    supply.setPower(List.of(1), false);
+
+    cutPower();
+
+    supply.setPower(List.of(1), true);
+    String content = runScript("cat a b c d e");
+    Runnable assertion = () -> assertThat(content).isEqualTo("new".repeat(5));
+    if (writeMode == Volume.WriteMode.WRITE_BACK) {
+      KnownIssue.expectFailure("rename-of-open-file", "newnewnewnewnew", assertion);
+    } else {
+      assertion.run();
+    }
   }
 
   @Test

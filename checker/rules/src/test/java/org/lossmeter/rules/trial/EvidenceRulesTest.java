@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -511,6 +512,89 @@ class EvidenceRulesTest {
     roles.sort(Comparator.comparingLong(RoleObservation::millis));
 
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "6000, 6100, false",
+    "6000, 6101, true",
+    "6000, 6900, true",
+    "6900, 6000, true",
+    "6800, 6810, false",
+    "5950, 6300, true"
+  })
+  void machinesMustLosePowerTogether(long primaryMillis, long replicaMillis, boolean expected) {
+    cutPowerOfTwoNodes();
+    addPowerCutEvent(OLD, primaryMillis, "first machine");
+    addPowerCutEvent(OTHER, replicaMillis, "second machine");
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, false", "101000, true"})
+  void flagMustFollowTheDropOfPackets(String leadMicros, boolean expected) {
+    cutPowerOfTwoNodes();
+    Map<String, String> details =
+        Map.of(EventKinds.CUT_AGE_MILLIS, "70", EventKinds.PACKET_DROP_LEAD_MICROS, leadMicros);
+    events.add(new Event("agent", EventKinds.POWER_CUT, OTHER, details).withMillis(6_300));
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
+  @Test
+  void oneFlagHasNoSkew() {
+    cutPowerOfTwoNodes();
+    addPowerCutEvent(OLD, 6_000, "first machine");
+    addPowerCutEvent(OTHER, 6_300, "first machine");
+
+    assertThat(findReasons()).doesNotContainKey(Reason.FAULT_INTERRUPTED);
+  }
+
+  @Test
+  void cutsOfOtherStepsAreNoSkew() {
+    cutPowerOfTwoNodes();
+    addPowerCutEvent(OTHER, 5_900, "earlier step");
+    addPowerCutEvent(OLD, 6_010, "first machine");
+    addPowerCutEvent(OTHER, 6_020, "second machine");
+    addPowerCutEvent(NEW, 6_500, "other target");
+    addPowerCutEvent(OLD, 7_100, "later step");
+
+    assertThat(findReasons()).doesNotContainKey(Reason.FAULT_INTERRUPTED);
+  }
+
+  /** The replica has time to complete an fsync that the preset delays by 50 ms. */
+  @Test
+  void skewBelowTheLimitIsNoEvidenceOfZeroLoss() {
+    cutPowerOfTwoNodes();
+    addPowerCutEvent(OLD, 6_000, "first machine");
+    addPowerCutEvent(OTHER, 6_080, "second machine");
+    Map<Reason, String> reasons = findReasons();
+
+    KnownIssue.expectFailure(
+        "power-cut-skew",
+        "to contain key",
+        () -> assertThat(reasons).containsKey(Reason.FAULT_INTERRUPTED));
+  }
+
+  private void cutPowerOfTwoNodes() {
+    steps.set(
+        0,
+        ObservationFactory.createStep(
+            "fault",
+            "power-cut",
+            List.of(OLD, OTHER),
+            List.of(),
+            6_000,
+            7_000L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess(OLD, 1), StepEffect.ofProcess(OTHER, 1))));
+  }
+
+  private void addPowerCutEvent(String node, long flagMillis, String cutAt) {
+    Map<String, String> details = Map.of(EventKinds.CUT_AT, cutAt, EventKinds.CUT_AGE_MILLIS, "70");
+    events.add(new Event("agent", EventKinds.POWER_CUT, node, details).withMillis(flagMillis + 70));
   }
 
   @ParameterizedTest

@@ -51,6 +51,7 @@ public final class PowerCuts {
   /** One instant, with the details for its targets' events. Compared by identity. */
   static final class Cut {
     private final Map<String, String> details = new TreeMap<>();
+    private long flagNanos;
   }
 
   /** Call it before the links start. {@code dataDirectory} contains those of the processes. */
@@ -101,12 +102,13 @@ public final class PowerCuts {
 
     Instant flagTime = Instant.now().minusNanos(System.nanoTime() - flagNanos);
     targets.forEach(target -> activeCuts.put(target, cut));
-    cut.details.put("cut_at", flagTime.truncatedTo(ChronoUnit.MICROS).toString());
+    cut.flagNanos = flagNanos;
+    cut.details.put(EventKinds.CUT_AT, flagTime.truncatedTo(ChronoUnit.MICROS).toString());
     cut.details.put("stop_lag_micros", formatMicros(stopNanos - flagNanos));
     if (drop.isPresent()) {
       drop.get().join();
       long lagNanos = dropConfirmed ? 0 : System.nanoTime() - flagNanos;
-      cut.details.put("packet_drop_lead_micros", formatMicros(flagNanos - dropNanos));
+      cut.details.put(EventKinds.PACKET_DROP_LEAD_MICROS, formatMicros(flagNanos - dropNanos));
       cut.details.put("packet_drop_lag_micros", formatMicros(lagNanos));
     }
   }
@@ -122,6 +124,7 @@ public final class PowerCuts {
    */
   void finishCut(ManagedProcess target, boolean tornWrites) throws IOException {
     Map<String, String> details = new TreeMap<>();
+    long eventNanos;
     try {
       DiscardedWrites discarded = discardWrites(target, tornWrites);
       details.put("discarded_bytes", Long.toString(discarded.byteCount()));
@@ -131,14 +134,18 @@ public final class PowerCuts {
       target.awaitExit().join();
     } finally {
       synchronized (this) {
+        eventNanos = System.nanoTime();
         Cut cut = activeCuts.get(target);
         if (cut != null) {
           details.putAll(cut.details);
+          details.put(
+              EventKinds.CUT_AGE_MILLIS,
+              Long.toString(TimeUnit.NANOSECONDS.toMillis(eventNanos - cut.flagNanos)));
           restorePower(List.of(target));
         }
       }
     }
-    target.recordEvent(EventKinds.POWER_CUT, details);
+    target.recordEvent(EventKinds.POWER_CUT, details, eventNanos);
   }
 
   private DiscardedWrites discardWrites(ManagedProcess target, boolean tornWrites)

@@ -225,6 +225,11 @@ public final class ManagedProcess {
     eventLog.record(kind, getName(), details);
   }
 
+  /** Records an event that happened at {@code nanoTime}. */
+  public void recordEvent(String kind, Map<String, String> details, long nanoTime) {
+    eventLog.record(kind, getName(), details, nanoTime);
+  }
+
   public ProcessConfiguration getConfiguration() {
     return launcher.createConfiguration(getIncarnationNumber());
   }

@@ -153,17 +153,20 @@ final class StepOperations implements StepDriver {
         bound.stopsControllerUntilPromotion()
             ? bound.withDurationStart(context.monitor().describeNextPromotion())
             : bound;
-    return injector
-        .sendStep(
+    return recordAgentFailure(
+        injector.sendStep(
             getStep().action() == Action.PROMOTE
                 ? request.withHighestTerm(reserveTerms())
-                : request)
-        .whenComplete(
-            (unused, failure) ->
-                agentFailed =
-                    failure != null
-                        && !getStep().parameters().mayBlock()
-                        && !(Failures.unwrapFailure(failure) instanceof TimeoutException));
+                : request));
+  }
+
+  private CompletableFuture<Void> recordAgentFailure(CompletableFuture<Void> confirmation) {
+    return confirmation.whenComplete(
+        (unused, failure) ->
+            agentFailed =
+                failure != null
+                    && !getStep().parameters().mayBlock()
+                    && !(Failures.unwrapFailure(failure) instanceof TimeoutException));
   }
 
   /** A target of an earlier step may have died before a poll showed its term. */
@@ -190,8 +193,7 @@ final class StepOperations implements StepDriver {
       return CompletableFuture.failedFuture(new CancellationException("the step was lifted"));
     }
     finalPart = part;
-    return injector
-        .sendStep(finalPart)
+    return recordAgentFailure(injector.sendStep(part))
         .whenComplete((unused, failure) -> partFailed |= failure != null);
   }
 
@@ -215,7 +217,8 @@ final class StepOperations implements StepDriver {
 
   @Override
   public CompletableFuture<Void> silenceLinks(boolean autoRestart) {
-    return injector.silenceLinks(selectTargets(role -> role == Role.DATABASE || !autoRestart));
+    return recordAgentFailure(
+        injector.silenceLinks(selectTargets(role -> role == Role.DATABASE || !autoRestart)));
   }
 
   @Override

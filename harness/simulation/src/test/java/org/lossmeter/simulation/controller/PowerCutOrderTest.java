@@ -2,10 +2,15 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.settings.Action;
 
 class PowerCutOrderTest {
@@ -42,5 +47,24 @@ class PowerCutOrderTest {
         .anyMatch(part -> part.step().action() == Action.POWER_CUT)
         .noneMatch(part -> part.step().action() == Action.DISK_STALL)
         .allMatch(part -> expectedTargets.containsAll(part.targets()));
+  }
+
+  /** The primary stays without power or links, which is no failure of the failover tool. */
+  @ParameterizedTest
+  @ValueSource(strings = {"signal", "link-stall", "fault"})
+  void agentErrorInAnyPartIsAFailureOfTheHarness(String failingPart) {
+    FakeTrial trial = new FakeTrial("fault.type=power-cut");
+    trial.agent.stepListener =
+        part -> {
+          if (part.equals(failingPart)) {
+            trial.cluster.removeNode("database-1");
+            throw new UncheckedIOException(new IOException("a process did not stop"));
+          }
+        };
+
+    Invalidity invalidity = trial.runToInvalidity();
+
+    assertThat(invalidity.reason()).isEqualTo(Reason.HARNESS_FAILED);
+    assertThat(invalidity.cause()).isEqualTo(Invalidity.Cause.STEP_FAILED);
   }
 }

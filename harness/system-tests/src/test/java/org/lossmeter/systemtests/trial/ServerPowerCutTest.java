@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.process.Commands;
 import org.lossmeter.storage.PowerSupply;
@@ -159,22 +166,61 @@ class ServerPowerCutTest {
             "fault.type=power-cut",
             "failover.detection_timeout=6s",
             "load.rate=200")) {
-      trial.awaitLoad();
-      JsonNode primary =
-          trial
-              .readJson("processes.json")
-              .get("processes")
-              .valueStream()
-              .filter(process -> process.get("name").asText().equals("database-1"))
-              .findFirst()
-              .orElseThrow();
-
-      new PowerSupply(Path.of(primary.get("data_directory").asText(), "..").normalize())
-          .setPower(List.of(1), false);
+      clearFlag(awaitPrimary(trial));
 
       trial.process.waitUntil(() -> Files.exists(trial.outputDirectory.resolve("result.json")));
       assertThat(trial.readJson("result.json").requiredAt("/counts/lost").asLong()).isLessThan(200);
     }
+  }
+
+  /** Like a worker on another machine, the test's client has no proxy and reads no flag. */
+  @Test
+  void remoteClientGetsNoReplyAfterTheFlag(@TempDir Path directory) throws Exception {
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory, "fault.type=power-cut", "fault.at=2m", "load.duration=3m", "load.rate=50")) {
+      JsonNode primary = awaitPrimary(trial);
+      URI address = URI.create("tcp://" + primary.get("address").asText());
+      try (Socket client = new Socket(address.getHost(), address.getPort())) {
+        client.setSoTimeout(20_000);
+        BufferedReader replies =
+            new BufferedReader(
+                new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII));
+        assertThat(sendPing(client, replies)).isNotEmpty();
+
+        clearFlag(primary);
+
+        String reply = sendPing(client, replies);
+        KnownIssue.expectFailure(
+            "remote-worker-after-cut", "Expecting empty", () -> assertThat(reply).isEmpty());
+      }
+    }
+  }
+
+  /** Returns the reply, or an empty string after the socket's timeout. */
+  private static String sendPing(Socket client, BufferedReader replies) throws IOException {
+    client.getOutputStream().write("*1\r\n$4\r\nPING\r\n".getBytes(StandardCharsets.US_ASCII));
+    try {
+      return replies.readLine();
+    } catch (SocketTimeoutException noReply) {
+      return "";
+    }
+  }
+
+  private static JsonNode awaitPrimary(RunningTrial trial) throws Exception {
+    trial.awaitLoad();
+    return trial
+        .readJson("processes.json")
+        .get("processes")
+        .valueStream()
+        .filter(process -> process.get("name").asText().equals("database-1"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void clearFlag(JsonNode primary) throws IOException {
+    new PowerSupply(Path.of(primary.get("data_directory").asText(), "..").normalize())
+        .setPower(List.of(1), false);
   }
 
   /** {@code ProcessHandle.info} truncates a long command line. */
