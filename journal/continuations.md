@@ -14,7 +14,8 @@ the events of machines without a worker, which it now has. A round whose segment
 |---|---|
 | Keep the rounds unless the reason is `ledger_majority_lost` | Rejected. When a database machine and two ledger machines fail together, the refused connection is noticed first, and the reason is `harness_failed` |
 | Count the ledger nodes in the controller's last polls | Rejected. Those polls are up to 10 s old |
-| The controller has the ledger decide its abort | Chosen. It costs one round trip, or 10 s without a majority. For its own aborts, the coordinator counts the nodes in the poll that ends the attempt |
+| The controller has the ledger decide its abort | Rejected after a first version. Nodes that return from a gap beyond `ledger.quorum_timeout` commit decisions again, and the session needs 1.2 s to report that gap. The simulated ledger never returned from a gap, so it did not show this |
+| The controller waits for a majority's fresh statuses without a gap, as it does after the seal | Chosen. It costs one round trip, or 10 s without a majority. For its own aborts, the coordinator counts the nodes in the poll that ends the attempt |
 
 The final read also checks transfers' accounts and a calibration's planted writes. No round's read does, so those attempts keep nothing.
 

@@ -38,8 +38,6 @@ public final class TrialController {
       new LogKey<>("setup/end", ClusterSetup.Result.class);
   private static final LogKey<String> CHECKSUMS = new LogKey<>("recording", String.class);
 
-  private static final LogKey<String> ABORT = new LogKey<>("abort", String.class);
-
   private final ControllerPorts ports;
   private final TrialContext context;
   private final MetricsRecorder metrics;
@@ -88,15 +86,15 @@ public final class TrialController {
     context.processWatch().updatePlan(plan);
   }
 
-  /** The finished rounds keep their verdicts only if the ledger can still commit a decision. */
+  /** The finished rounds keep their verdicts only if the ledger has never lost its majority. */
   private CompletableFuture<Optional<Invalidity>> confirmMajority(Invalidity abort) {
     if (abort.cause() == null || loadPhase == null || loadPhase.listFinishedRounds().isEmpty()) {
       return CompletableFuture.completedFuture(Optional.of(abort));
     }
     return context
         .timers()
-        .awaitReply(context.log().decideValue(ABORT, abort.detail()), AgentGroup.REPLY_TIMEOUT)
-        .handle((detail, failure) -> Optional.of(abort.withMajorityConfirmed(failure == null)));
+        .awaitReply(ports.ledger().confirmMajority(), AgentGroup.REPLY_TIMEOUT)
+        .handle((unused, failure) -> Optional.of(abort.withMajorityConfirmed(failure == null)));
   }
 
   private AttemptProgress finishAttempt(Optional<Invalidity> abort) {

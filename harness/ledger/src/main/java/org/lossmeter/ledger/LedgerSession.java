@@ -57,6 +57,14 @@ public final class LedgerSession implements AutoCloseable {
     return submitOperation(() -> session.decide(key, value));
   }
 
+  /**
+   * Completes once a majority reports that contact has never been lost for longer than {@code
+   * ledger.quorum_timeout}. A decision proves less: nodes that return from a longer gap commit it.
+   */
+  public CompletableFuture<Void> confirmMajority() {
+    return submitOperation(session::confirmMajority);
+  }
+
   /** Decides every value that an earlier controller may have decided, and returns all decisions. */
   public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
     return submitOperation(session::recoverDecisions);

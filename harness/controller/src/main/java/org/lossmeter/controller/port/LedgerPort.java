@@ -17,6 +17,9 @@ public interface LedgerPort {
 
   CompletableFuture<SealEvidence> sealStreams();
 
+  /** Completes only if the ledger has kept its majority from its start until this call. */
+  CompletableFuture<Void> confirmMajority();
+
   /** Completes with a description of the ledger nodes once their majority is lost. */
   CompletableFuture<String> awaitMajorityLoss();
 }

@@ -30,6 +30,11 @@ final class RemoteLedger implements LedgerPort {
   }
 
   @Override
+  public CompletableFuture<Void> confirmMajority() {
+    return session.confirmMajority();
+  }
+
+  @Override
   public CompletableFuture<String> awaitMajorityLoss() {
     return session.awaitMajorityLoss();
   }

@@ -18,6 +18,7 @@ import org.lossmeter.ledger.protocol.Message.Status;
 import org.lossmeter.ledger.protocol.Message.StatusRequest;
 import org.lossmeter.ledger.protocol.Network;
 import org.lossmeter.ledger.protocol.Participant;
+import org.lossmeter.ledger.protocol.Quorum;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.SealedStream;
 
@@ -45,7 +46,8 @@ public final class ControllerSession implements Participant {
   private boolean sealed;
 
   /** Awaits a majority without a gap among the replies to the requests from {@code number} on. */
-  private record Confirmation(long number, Sealer majority) {}
+  private record Confirmation(
+      long number, Quorum<Status> statuses, CompletableFuture<Void> completion) {}
 
   public ControllerSession(Membership membership, long controllerId, Network network) {
     this.controllerId = controllerId;
@@ -75,12 +77,14 @@ public final class ControllerSession implements Participant {
         : proposer.decide(key, proposal);
   }
 
-  /** The seal's evidence ends at the seal, and the monitor needs time to confirm a later gap. */
-  private CompletableFuture<?> confirmMajority() {
-    Confirmation confirmation = new Confirmation(++confirmationCount, new Sealer(membership));
+  /** A seal's evidence ends at the seal, and the monitor needs time to confirm a gap. */
+  public CompletableFuture<Void> confirmMajority() {
+    Confirmation confirmation =
+        new Confirmation(
+            ++confirmationCount, new Quorum<>(membership.nodeCount()), new CompletableFuture<>());
     confirmations.add(confirmation);
     network.broadcast(createStatusRequest());
-    return confirmation.majority().awaitCandidate();
+    return confirmation.completion();
   }
 
   public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
@@ -180,10 +184,17 @@ public final class ControllerSession implements Participant {
     }
     for (Confirmation confirmation : List.copyOf(confirmations)) {
       if (status.requestSentNanos() >= confirmation.number()) {
-        confirmation.majority().handleStatus(nodeIndex, status);
+        confirmation.statuses().putReply(nodeIndex, status);
+        if (!confirmation.statuses().findMajority(status.epoch(), this::hasNoGap).isEmpty()) {
+          confirmations.remove(confirmation);
+          confirmation.completion().complete(null);
+        }
       }
     }
-    confirmations.removeIf(confirmation -> confirmation.majority().awaitCandidate().isDone());
+  }
+
+  private boolean hasNoGap(Status status) {
+    return status.isInService() && status.getGapBoundNanos() <= membership.quorumTimeoutNanos();
   }
 
   private CompletableFuture<byte[]> proposeSeal() {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.recording.IdentityRange;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.observation.ReadObservation;
@@ -243,6 +244,25 @@ class RoundsTest {
         .extracting(RoundFindings::lostWrites)
         .containsExactly(
             List.of(new IdentityRange(1, 98, 100)), List.of(new IdentityRange(1, 101, 103)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostMachineConfirmsTheMajorityOnlyIfTheLedgerHadNoGap(boolean hasGap) {
+    FakeTrial trial = createTrial(5);
+    trial.runAt(
+        40_000,
+        () -> {
+          trial.agent.reachable = false;
+          if (hasGap) {
+            trial.ledger.recordPastGap();
+          }
+        });
+
+    Invalidity abort = trial.runToAbort();
+
+    assertThat(abort.cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(abort.majorityConfirmed()).isEqualTo(!hasGap);
   }
 
   @Test

@@ -47,6 +47,7 @@ public final class SimulatedLedger implements LedgerPort, Host {
   private final long quorumTimeoutNanos;
   private long lastContactNanos;
   private boolean sealed;
+  private boolean hasPastGap;
 
   public SimulatedLedger(Simulator simulator, Duration quorumTimeout) {
     clockNanos = simulator::getNowNanos;
@@ -104,10 +105,20 @@ public final class SimulatedLedger implements LedgerPort, Host {
       }
 
       @Override
+      public CompletableFuture<Void> confirmMajority() {
+        return client.confirmMajority();
+      }
+
+      @Override
       public CompletableFuture<String> awaitMajorityLoss() {
         return majorityLoss.thenApplyAsync(Function.identity(), controller::runTask);
       }
     };
+  }
+
+  /** The nodes have returned from a gap beyond the quorum timeout, and commit decisions again. */
+  public void recordPastGap() {
+    hasPastGap = true;
   }
 
   public Map<String, byte[]> getDecisions() {
@@ -215,6 +226,14 @@ public final class SimulatedLedger implements LedgerPort, Host {
   public CompletableFuture<SealEvidence> sealStreams() {
     sealed = true;
     return CompletableFuture.completedFuture(new SealEvidence(1, List.of(), 2_000, 0));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmMajority() {
+    return hasPastGap
+        ? new CompletableFuture<>()
+        : CompletableFuture.runAsync(
+            () -> {}, majority.isRunnable() ? Runnable::run : majority::runTask);
   }
 
   @Override
