@@ -39,7 +39,7 @@ class ApplicationTrialTest {
             + """
               stale:
                 command: [cat]
-                read: SELECT 5, 1
+                read: SELECT 21, 1
             """);
   }
 
@@ -99,10 +99,7 @@ class ApplicationTrialTest {
                     "--local-config=local.yaml",
                     "database.type=" + type,
                     "load.application=" + application,
-                    "load.clients=4",
-                    "load.rate=40",
-                    "load.application_clients=2",
-                    "load.application_rate=20",
+                    "load.rate=200",
                     "fault.at=2s",
                     "replication.mode=async",
                     LOSING_STEPS),
