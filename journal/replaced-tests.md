@@ -189,4 +189,35 @@ A model that had written none of the changes compared the tests of the load rule
 | Weaker, and now failing | `lost-cancel-counts-as-load`, `unknown-ack-after-exit`, `samples-limit-rounds`, `early-exit-counts-as-idle` and `async-election-counts-as-idle` |
 | Open gaps that had no test | `commit-hang-counts-as-load` and `late-anomaly-not-shown` |
 
-The check did not finish. It has no recorded result for the simulation's invariants, the named scenarios, the campaign tests, the power-cut tests or the oracle.
+Another model, also independent, read the changed and removed lines of the simulation's checkers, the campaign tests, the power-cut tests and the oracle, up to 692301d0.
+
+| Test | Verdict |
+|---|---|
+| `LOST_MACHINE_COSTS_ONLY_A_RERUN`, `FINDINGS_COVER_TRUE_LOSS` | Stricter. The first now covers paused machines, and the second every finished round |
+| `GroundTruth`: a round ends at its read | As strict. An ack that goes missing between the read and the restore counts in the next round |
+| The pinned seeds of `ShortSimulationTest` | Not shown to be as strict. [Several replacements](named-scenarios.md) were never seen to fail without their fix |
+| `PowerCutOrderTest` | Stricter for its seven inputs. The cuts with a delayed survivor and with a dead replica are gone with the stall that they tested |
+| `RoundLossTest.storedLossOutlivesTheAgentAndTheCoordinator` | As strict for the lower bound. Its bounds are now exact, so only `RoundFindingsTest` has an interrupted attempt with a higher upper bound |
+| `CampaignRebuildTest`, `NightlyCampaignTest`, `InventoryCampaignTest`, `LocalCampaignTest`, `ManyAgentsTest` | As strict for losses and answers. An ID now selects the campaign. Agents keep seven sealed nights, so one test with exact counts replaces the assertions that they keep nothing |
+| `ClusterLeasesTest`, `AttachedInventoryTest` | Replaced with the leases. `ClusterOwnersTest` and `ClusterOwnerTest` name cases for lost, removed and restarted owners; their bodies were not compared |
+| The oracle, and the ledger's and the database's simulations | As strict. Regressions state the replication mode and `accept_unproven`, so that only the guarded rule prevents a "yes" |
+
+## Continuations, fleet health, relays and log purging
+
+The same model read the changed and removed lines of all tests and of the oracle from 692301d0 to these features. The unlisted ones are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `KEPT_ROUND_AGREES_WITH_RESULT` | Weaker than needed, and tightened. It ignored the issued writes, and skipped each round with an anomaly: 200 of 2,457 kept rounds in 2,000 seeds. It now compares those too, and writes may only leave a round. Present writes stay exempt, because an unanswered write can arrive after the read |
+| The same invariant, seed 1,721 | The only one of those rounds whose bounds differed: 379 to 379 when kept, and 379 to 477 in the result. A later wipe removed the rows that had proven a primary. The kept bound covered the true loss, which the invariant now requires in that case |
+| The same invariant, `switchoverThatTimedOutChangesNoFinishedRound` | Requiring equal reasons in a round with an anomaly failed. The kept round also had `unplanned_database_fault`, for a gap in the manager's events that the complete recording lacks. Both were inconclusive, so such a round may have further reasons |
+| `ApplicationTrialTest` (b8a1843d) | Weaker, and restored. Its load had been cut to a fifth after a timeout, which did not help: a MariaDB replica with several fsyncs per transaction applied 19 transactions a second. With fewer fsyncs, the three tests pass at the former load. No test now rewinds an application's tables with durable settings |
+| `FAILURE_KEEPS_EARLIER_VERDICTS` | Weaker, justified. It omits a failure between a round's read and its decision: 7 of 720 rounds in 2,000 seeds. That can only make a round inconclusive, and the invariants on true loss still apply. It starts earlier than in 0.3.0 |
+| `IdlePrimaryTest.toolsElectionExcusesOnlyTheLaterMissingAcksOfAnAsyncPrimary` | Reversed, justified. The old input remains and is now inconclusive: 600 ms without an ack across a partition hide an async loss. A gap of 300 ms is conclusive |
+| `MachineScenarioTest.ackThatNeverReachedTheLedgerStillShowsServiceByAPrimary` | Justified. In 24 timings each, the old steps broke no invariant but never reached a second failover, and the new ones always did. It guards little: all 24 also pass without the truth's allowance for such acks |
+| The database simulation's `Invariants` (ae1128d1) | As strict without purging: equal states, record counts and suffixes imply equal logs. A purged node's state stands in for its log, which only new runs use |
+| `HookRulesTest`, `AttachedClusterTest` | Stricter. A promotion after a kill is no longer a hook's change, and the old rows also run with `expect: promotion` |
+| `ConcurrencyLimitTest` | Deleted with the campaign-wide limit. `ReservationsTest` covers each machine's decrease and recovery, and `AdmissionTest` the slow machines |
+| `RoundDrawTest`, `NamespaceTrialTest`, `StackTest`, `RedisReplicationTest`, `SentinelFaultsTest` | Refusals became features, whose acceptance is asserted. Each remaining refusal has a row |
+| `HostBlockingTest`, the row with link faults | Weaker in evidence. `DialerTest` shows the relay's reset on a socket, but no test pauses a real MySQL server behind the relay |
+| The oracle's `ClassificationCheck` | As strict for complete recordings. For kept rounds, which it did not check before, it omits each client's writes after the last recorded one |

@@ -119,17 +119,40 @@ final class FindingsChecker {
     for (TrialResult.Round kept :
         Reconciler.reconcile(UncommittedHistory.createRecording(aborted, List.of(), unsealed))
             .keptRounds()) {
-      TrialResult.Round expected = result.rounds().get(kept.number() - 1);
-      if (kept.number() < result.rounds().size() && !expected.reasons().contains(Reason.ANOMALY)) {
-        TrialInvariant.KEPT_ROUND_AGREES_WITH_RESULT.check(
-            kept.verdict() == expected.verdict()
-                && kept.reasons().equals(expected.reasons())
-                && kept.lossBounds().equals(expected.lossBounds())
-                && (movedWrites
-                    || kept.counts().countAcknowledged() == expected.counts().countAcknowledged()),
-            kept + " instead of " + expected);
+      if (kept.number() < result.rounds().size()) {
+        checkKeptRound(kept, result.rounds().get(kept.number() - 1), movedWrites);
       }
     }
+  }
+
+  /** {@code movedWrites} allows that a later round took writes from {@code expected}. */
+  private void checkKeptRound(
+      TrialResult.Round kept, TrialResult.Round expected, boolean movedWrites) {
+    List<Reason> expectedReasons = new ArrayList<>(expected.reasons());
+    boolean laterAnomaly =
+        !kept.reasons().contains(Reason.ANOMALY) && expectedReasons.remove(Reason.ANOMALY);
+    long movedCount = kept.counts().issued() - expected.counts().issued();
+    long movedAckCount = kept.counts().countAcknowledged() - expected.counts().countAcknowledged();
+    boolean anomalous = expected.reasons().contains(Reason.ANOMALY);
+    // A gap in the events, which a later fetch fills, can add a reason to a round that has one.
+    boolean sameConclusions =
+        (laterAnomaly || kept.verdict() == expected.verdict())
+            && (anomalous
+                ? kept.reasons().containsAll(expectedReasons)
+                : kept.reasons().equals(expectedReasons))
+            && kept.lossBounds().equals(expected.lossBounds());
+    // Rows that disappear can refute a proof from a linear log, which raises the upper bound.
+    boolean refutedProof =
+        movedWrites
+            && anomalous
+            && losses.get(kept.number() - 1).writeIds().size() <= kept.lossBounds().upper();
+    TrialInvariant.KEPT_ROUND_AGREES_WITH_RESULT.check(
+        (sameConclusions || refutedProof)
+            && kept.counts().lost() == expected.counts().lost()
+            && (movedWrites || movedCount == 0)
+            && movedAckCount >= 0
+            && movedAckCount <= movedCount,
+        kept + " instead of " + expected);
   }
 
   /** A repeated final read is further evidence, so only a single one must give the same counts. */

@@ -61,8 +61,9 @@ enum TrialInvariant {
   /** A failure is no unplanned fault of the rounds that ended before it. */
   FAILURE_KEEPS_EARLIER_VERDICTS,
   /**
-   * A round that is clean if the attempt ends after it is also clean in the result, unless the
-   * final read or a later restore finds an anomaly.
+   * If the attempt ends after a round, that round has the verdict, reasons, loss bounds, and issued
+   * and acknowledged writes that it has in the result. A later read or restore can only add an
+   * anomaly. Writes that disappear move to the later round, and can raise the upper bound.
    */
   KEPT_ROUND_AGREES_WITH_RESULT,
 
