@@ -221,3 +221,4 @@ The same model read the changed and removed lines of all tests and of the oracle
 | `RoundDrawTest`, `NamespaceTrialTest`, `StackTest`, `RedisReplicationTest`, `SentinelFaultsTest` | Refusals became features, whose acceptance is asserted. Each remaining refusal has a row |
 | `HostBlockingTest`, the row with link faults | Weaker in evidence. `DialerTest` shows the relay's reset on a socket, but no test pauses a real MySQL server behind the relay |
 | The oracle's `ClassificationCheck` | As strict for complete recordings. For kept rounds, which it did not check before, it omits each client's writes after the last recorded one |
+| `SeveralFleetsTest`, `UntilAnswerTest` | As strict: no assertion changed. Each fleet has its own inventory file, because a running campaign follows edits. The simulated controller records its fault before it publishes a round, as the real one does |
