@@ -39,6 +39,10 @@ Between namespaces the kernel drops the packets. A proxy cannot, and refusing `l
 holds a chunk for TCP's backoff instead: 200 ms, doubling with each further loss. At 20% each way, that gives a mean of 133 ms per round trip, and synchronous PostgreSQL
 made 7 to 8 commits/s under real drops. One draw per chunk would block a busy stream for seconds at a time, so the bytes behind a lost chunk share its retransmission.
 
+Loss on the clients' links first counted as a planned delay of a packet's 99th percentile, which raised the limit on an idle primary to 102 s at 50% and to 14 minutes at 90%.
+Async Redis with 100 ms of replication lag was then `zero_loss`, because 90% loss had stopped its clients before the kill. Connections lose their packets independently,
+so one connection's tail does not explain the silence of all. Loss now raises no limit.
+
 ## Which variations the rounds draw
 
 Lags need links that carry replication also after a failover, so they are drawn with the built-in manager or in namespaces. Patroni promotes no standby that had lost its connection, and a

@@ -10,25 +10,13 @@ public final class Retransmissions {
   /** Linux then retransmits every two minutes. */
   private static final int MAX_LOSS_COUNT = 10;
 
-  private static final double TAIL_PROBABILITY = 0.01;
-
   private Retransmissions() {}
-
-  /** Returns the delay that 99% of the packets do not exceed, and at least one timeout. */
-  public static Duration estimateDelay(double lossShare) {
-    int lossCount = (int) Math.ceil(Math.log(TAIL_PROBABILITY) / Math.log(lossShare));
-    return Duration.ofNanos(sumTimeouts(Math.min(lossCount, MAX_LOSS_COUNT)));
-  }
 
   public static long drawDelayNanos(double lossShare, RandomGenerator random) {
     int lossCount = 0;
     while (lossShare > 0 && lossCount < MAX_LOSS_COUNT && random.nextDouble() < lossShare) {
       lossCount++;
     }
-    return sumTimeouts(lossCount);
-  }
-
-  private static long sumTimeouts(int lossCount) {
     return MIN_TIMEOUT_NANOS * ((1L << lossCount) - 1);
   }
 }

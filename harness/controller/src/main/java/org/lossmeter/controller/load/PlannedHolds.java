@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.Retransmissions;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.history.RoundSamples;
 import org.lossmeter.settings.FaultStep;
@@ -41,6 +40,7 @@ public record PlannedHolds(TrialSettings settings) {
         : null;
   }
 
+  /** Packet loss has none, because it delays each connection by its own, unbounded time. */
   private Optional<Long> findHoldMillis(FaultStep step) {
     if (step.describeAction().evidence() == ActionProperties.Evidence.DISK_OPERATIONS) {
       return settings.database().resolveType().blocksDuringFsync()
@@ -57,10 +57,6 @@ public record PlannedHolds(TrialSettings settings) {
                 step.findParameters(ProcessActions.PeriodicPause.class)
                     .map(ProcessActions.PeriodicPause::delay))
         .or(() -> step.findParameters(LinkActions.Limit.class).map(this::computeTransmissionTime))
-        .or(
-            () ->
-                step.findParameters(LinkActions.Loss.class)
-                    .map(loss -> Retransmissions.estimateDelay(loss.share())))
         .map(Duration::toMillis);
   }
 

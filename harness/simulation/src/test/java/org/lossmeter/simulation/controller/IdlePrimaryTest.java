@@ -448,6 +448,21 @@ class IdlePrimaryTest {
     assertThat(isIdleAtFault(createIdleTrial(action))).isEqualTo(expected);
   }
 
+  /** Each connection loses its own packets, so no share delays all writes for a known time. */
+  @ParameterizedTest
+  @CsvSource({
+    "clients, 20%, SILENT",
+    "clients, 90%, SILENT",
+    "worker-1, 50%, SILENT",
+    "clients, 1%, ADMITTED"
+  })
+  void packetLossExplainsNoIdleTime(String peers, String share, ProbeReply reply) {
+    FakeTrial trial = createIdleTrial("link-loss, peers: %s, share: %s".formatted(peers, share));
+    trial.worker.probeReply = reply;
+
+    assertThat(isIdleAtFault(trial)).isTrue();
+  }
+
   /** The step ends at 10.3 s, and explains missing acks for another 1.5 s. */
   @ParameterizedTest
   @CsvSource({
