@@ -207,11 +207,13 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
   }
 
   private void checkHostBlocking(String node, ServerVariables variables) throws IOException {
-    if (!new HostBlocking(
-            node, variables, pool.runQuery(node, STATUS_TIMEOUT, HostBlocking::queryPeer))
-        .isPossible()) {
+    HostBlocking blocking =
+        new HostBlocking(
+            node, variables, pool.runQuery(node, STATUS_TIMEOUT, HostBlocking::queryPeer));
+    if (!blocking.isPossible()) {
       return;
     }
+    blocking.refuseSlowLinks(context.plan().settings().fault().steps());
     pool.closeIdleConnections();
     MysqlConnector connector = MysqlConnector.forReads(context);
     AbortiveSocket socket = new AbortiveSocket(STATUS_TIMEOUT);
