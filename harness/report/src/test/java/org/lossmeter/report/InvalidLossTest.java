@@ -5,12 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.settings.SettingsLoader;
 
 /**
  * The writes after an invalid attempt's last read are uncounted, so its loss has no upper bound.
@@ -43,5 +53,27 @@ class InvalidLossTest {
             .get(0);
     assertThat(row.get("lost")).isEqualTo(expectedLost);
     assertThat(row.get("loss_upper_bound")).isEqualTo(expectedUpperBound);
+  }
+
+  @Test
+  void lossOfAKeptRoundHasAnExplanation() {
+    Recording recording =
+        SyntheticAttempt.AGENT_LOST_AFTER_LOSS.createRecording(
+            "00000000000000a1",
+            "test",
+            SettingsLoader.load(null, List.of("fault.count=3"), 8),
+            Map.of(),
+            new ServerObservation("database-1", "1.0", new TreeMap<>()));
+    TrialRecord trial = recording.trial();
+    TrialResult result =
+        TrialAnalyzer.analyze(
+            recording.withTrial(
+                trial.withInvalidity(trial.invalidity().withMajorityConfirmed(true))));
+
+    assertThat(result.keptRounds()).extracting(round -> round.counts().lost()).containsExactly(7L);
+    KnownIssue.expectFailure(
+        "kept-loss-has-no-cause",
+        "not to be empty",
+        () -> assertThat(result.diagnosis().explanations()).isNotEmpty());
   }
 }
