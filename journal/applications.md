@@ -22,6 +22,8 @@ It can retry a write on another primary, so its row in a linear log does not cle
 
 - A last line without a line feed is discarded. A crash can cut `acknowledged 11 12` to `acknowledged 11 1`.
 - `rejected` and `unanswered` are held until `load.timeout` or the next checkpoint. Recorded at once, a later `acknowledged` of the same write would have been a loss outside the bounds.
+- Holding them was not enough: an ack after `load.timeout`, a checkpoint or the load's end was dropped, and the write stayed `unanswered`. Such an ack now retracts the outcome with a ledger record,
+  and the worker releases its reservations only after the program's last line. An event instead of the record would not be sealed. Recording every `unanswered` as uncovered would make ordinary failovers inconclusive.
 - Writes are still issued while the program is down. Skipping them would give exact bounds for a round that did not test the application.
 - Attributing an ack without an address to the only route that carried bytes was considered and not built. During a failover a program tries several routes, so the acks that matter stay unattributed.
 

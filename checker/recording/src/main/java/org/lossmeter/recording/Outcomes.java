@@ -129,6 +129,21 @@ public final class Outcomes {
         (origin, identities) -> getOrCreateAcks(origin).addRanges(identities));
   }
 
+  /** Makes those of {@code writes} uncovered that are unanswered or rejected. */
+  public void retractOutcomes(IdentitySet writes) {
+    for (Group group : List.copyOf(groups.keySet())) {
+      if (group.outcome() == Outcome.UNANSWERED || group.outcome() == Outcome.REJECTED) {
+        IdentitySet identities = Objects.requireNonNull(groups.get(group));
+        IdentitySet retracted = identities.intersect(writes);
+        if (!retracted.isEmpty()) {
+          groups.put(group, identities.subtract(retracted));
+          groups.merge(new Group(Outcome.UNCOVERED, ""), retracted, IdentitySet::union);
+        }
+      }
+    }
+    groups.values().removeIf(IdentitySet::isEmpty);
+  }
+
   /** Returns a copy that holds only the writes of {@code selection}. */
   public Outcomes selectWrites(IdentitySet selection) {
     Outcomes selected = new Outcomes();

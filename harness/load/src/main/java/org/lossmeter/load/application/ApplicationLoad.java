@@ -37,6 +37,11 @@ public final class ApplicationLoad {
   private long slotCount;
   private boolean started;
 
+  /** Whether the program has exited for good, and whether all its output was then taken. */
+  private boolean exited;
+
+  private boolean outputEnded;
+
   private record Client(int id, int journalIndex, PendingWrites writes) {}
 
   /** The application's clients are the last of the journal's {@code clientIds}. */
@@ -97,6 +102,7 @@ public final class ApplicationLoad {
       } else if (output instanceof Program.Exit exit) {
         problems.reportProblem(ProblemLog.Kind.EXIT, exit.description(), "", nowMicros);
       } else {
+        outputEnded = exited;
         break;
       }
     }
@@ -129,9 +135,13 @@ public final class ApplicationLoad {
     return clients.stream().allMatch(client -> client.writes().isEmpty());
   }
 
-  /** Returns whether the program has exited, or was never started. */
+  /**
+   * Returns whether the program was never started, or has exited and has no output left. Until
+   * then, it can still retract an outcome.
+   */
   public boolean stopProgram() {
-    return !started || program.stop().isDone();
+    exited = !started || program.stop().isDone();
+    return outputEnded;
   }
 
   private void handleLine(String line, long nowMicros) {
@@ -156,6 +166,11 @@ public final class ApplicationLoad {
           nowMicros);
     }
     if (write == null) {
+      if (client != null
+          && reply.outcome() == Outcome.ACKNOWLEDGED
+          && client.writes().isRecordedWithoutAck(reply.sequence())) {
+        journal.retractOutcome(client.journalIndex(), reply.sequence());
+      }
       return;
     }
     if (write.outcome == null) {

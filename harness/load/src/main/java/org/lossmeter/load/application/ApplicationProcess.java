@@ -111,13 +111,16 @@ public final class ApplicationProcess implements Program {
     BlockingQueue<String> processInputs = inputs;
     Thread writer = threads.newThread(() -> writeInput(processInputs, process.getOutputStream()));
     writer.start();
-    threads.newThread(() -> readOutput(process.getInputStream())).start();
+    Thread reader = threads.newThread(() -> readOutput(process.getInputStream()));
+    reader.start();
     while (!process.waitFor(20, TimeUnit.MILLISECONDS) && stopRequest.getCount() > 0) {
       // Waits for an exit or a stop.
     }
     writer.interrupt();
     process.waitFor(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     ProcessGroups.killGroup(process);
+    // A descendant outside the group can keep the pipe open.
+    reader.join(EXIT_TIMEOUT.toMillis());
     return "exited with code %d; %s has its standard error".formatted(process.waitFor(), logName);
   }
 

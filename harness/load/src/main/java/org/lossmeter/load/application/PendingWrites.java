@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.RangeSet;
 
 /**
  * One application client's writes whose outcomes are not in the journal yet. Answers come in any
@@ -12,6 +13,10 @@ import org.lossmeter.recording.Outcomes;
  */
 final class PendingWrites {
   private final TreeMap<Long, Write> writesBySequence = new TreeMap<>();
+
+  /** The writes that were removed as unanswered or rejected. */
+  private final RangeSet unacknowledged = new RangeSet();
+
   private long heldAboveSequence;
 
   /** A write, and its answer so far. */
@@ -47,12 +52,21 @@ final class PendingWrites {
     boolean answered =
         write.outcome == Outcome.ACKNOWLEDGED
             || (write.outcome != null && oldest.getKey() <= heldAboveSequence);
-    return answered || write.sentMicros < oldestAllowedMicros
-        ? writesBySequence.remove(oldest.getKey())
-        : null;
+    if (!answered && write.sentMicros >= oldestAllowedMicros) {
+      return null;
+    }
+    if (write.outcome == Outcome.UNANSWERED || write.outcome == Outcome.REJECTED) {
+      unacknowledged.add(oldest.getKey());
+    }
+    return writesBySequence.remove(oldest.getKey());
   }
 
-  /** Makes the first answer to each of the present writes final. */
+  /** Returns whether the journal took {@code sequence} as unanswered or rejected. */
+  boolean isRecordedWithoutAck(long sequence) {
+    return unacknowledged.contains(sequence);
+  }
+
+  /** Stops holding the answers to the present writes. */
   void releaseAnswers() {
     if (!writesBySequence.isEmpty()) {
       heldAboveSequence = writesBySequence.lastKey();

@@ -26,6 +26,6 @@ public interface Program {
   /** Returns the database node that the program reaches at {@code address}, if that is known. */
   Optional<String> findNode(String address);
 
-  /** Ends the started program for good, and completes once it has exited. */
+  /** Ends the started program for good, and completes once it has exited and its output is read. */
   CompletableFuture<Void> stop();
 }

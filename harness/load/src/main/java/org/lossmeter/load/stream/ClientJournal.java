@@ -125,6 +125,13 @@ public final class ClientJournal {
     markChanged(client);
   }
 
+  /** Makes a write uncovered that was recorded as unanswered or rejected. */
+  public void retractOutcome(int clientIndex, long sequence) {
+    Client client = clients[clientIndex];
+    writeRun(client);
+    writer.writeRetraction(client.id, sequence);
+  }
+
   /**
    * Notes each client's last transmitted number. {@code queuedCounts} gives, by client index, how
    * many of the newest issued numbers may not have reached the socket. Only the first call for a

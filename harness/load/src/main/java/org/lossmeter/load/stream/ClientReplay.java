@@ -48,6 +48,13 @@ final class ClientReplay {
     resolvedThrough = requireReserved(Math.addExact(resolvedThrough, count));
   }
 
+  long requireResolved(long sequence) {
+    if (sequence < 1 || sequence > resolvedThrough) {
+      throw createFailure("retracts sequence number " + sequence + ", which has no outcome");
+    }
+    return sequence;
+  }
+
   /** Only a window may be marked again. */
   Marker createMarker(int stepIndex, String step, long before, long after) {
     if (markedSteps.get(stepIndex) && !step.endsWith(Marker.WINDOW_STEP)) {

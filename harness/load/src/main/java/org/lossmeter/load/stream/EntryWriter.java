@@ -29,6 +29,11 @@ final class EntryWriter {
     writeNumber(number);
   }
 
+  void writeRetraction(int clientId, long sequence) {
+    writeRecord(RecordType.UNCOVERED, clientId, 0);
+    writeNumber(sequence);
+  }
+
   void writeOrigin(int clientId, AckOrigin origin) {
     startRecord(RecordType.ORIGIN, clientId);
     writeText(origin.node());

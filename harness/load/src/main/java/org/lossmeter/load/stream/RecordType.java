@@ -22,7 +22,11 @@ enum RecordType {
   ORIGIN(5),
   /** Followed by the step's name, {@code before} and {@code after}. */
   MARKER(6),
-  /** Followed by a count of writes whose replies the client may have discarded. */
+  /**
+   * Followed by a count of writes whose replies the client may have discarded. A count of 0 is a
+   * retraction: the sequence number of an unanswered or rejected write follows, which becomes
+   * uncovered.
+   */
   UNCOVERED(7);
 
   static final int CODE_BITS = 3;

@@ -22,6 +22,7 @@ public final class WorkerReplay {
   private final Int2ObjectHashMap<ClientReplay> clients = new Int2ObjectHashMap<>();
   private final Map<Integer, Long> markByClientId = new TreeMap<>();
   private final Outcomes recordedOutcomes = new Outcomes();
+  private final IdentitySet retracted = new IdentitySet();
   private final Markers markers = new Markers();
   private final Map<String, Integer> indexByStep = new HashMap<>();
 
@@ -37,7 +38,15 @@ public final class WorkerReplay {
         case ACKNOWLEDGED -> client.addOutcomes(Outcome.ACKNOWLEDGED, reader.readNumber());
         case UNANSWERED -> client.addOutcomes(Outcome.UNANSWERED, reader.readNumber());
         case REJECTED -> client.addOutcomes(Outcome.REJECTED, reader.readNumber());
-        case UNCOVERED -> client.addOutcomes(Outcome.UNCOVERED, reader.readNumber());
+        case UNCOVERED -> {
+          long count = reader.readNumber();
+          if (count == 0) {
+            long sequence = client.requireResolved(reader.readNumber());
+            retracted.add(reader.getClientId(), sequence, sequence);
+          } else {
+            client.addOutcomes(Outcome.UNCOVERED, count);
+          }
+        }
         case RESERVE -> client.addReservation(reader.readNumber());
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
         case ORIGIN ->
@@ -85,6 +94,7 @@ public final class WorkerReplay {
       client.closeRun();
       client.exportUncovered(Long.MAX_VALUE, recordedOutcomes);
     }
+    recordedOutcomes.retractOutcomes(retracted);
   }
 
   /** The marks come from one file, so one that the worker's stream contradicts voids them all. */
@@ -116,6 +126,7 @@ public final class WorkerReplay {
                     selection.getRanges(clientId).getMaximum(),
                     marks.getOrDefault(clientId, Long.MAX_VALUE)),
                 selected));
+    selected.retractOutcomes(retracted);
     return selected;
   }
 

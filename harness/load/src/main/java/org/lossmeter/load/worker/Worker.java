@@ -362,12 +362,12 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     } else if (state == WorkerStatus.State.STOPPED
         && !stopped.isDone()
         && generator.getSentCount() == recorder.getResolvedCount()
-        && (application == null || application.isDrained())) {
+        && (application == null || (application.isDrained() && application.stopProgram()))) {
       if (!released) {
         released = true;
         journal.releaseReservations();
         journal.flushEntries();
-      } else if (journal.isCommitted() && (application == null || application.stopProgram())) {
+      } else if (journal.isCommitted()) {
         stopped.complete(createStatus());
       }
     }

@@ -20,8 +20,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.application.Program;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
+import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
@@ -40,6 +42,7 @@ class ApplicationLoadTest {
   private static final class ScriptedProgram implements Program {
     final List<String> requests = new ArrayList<>();
     final Deque<Output> outputs = new ArrayDeque<>();
+    final Deque<Output> outputsAtExit = new ArrayDeque<>();
 
     @Override
     public void start() {}
@@ -61,6 +64,8 @@ class ApplicationLoadTest {
 
     @Override
     public CompletableFuture<Void> stop() {
+      outputs.addAll(outputsAtExit);
+      outputsAtExit.clear();
       return CompletableFuture.completedFuture(null);
     }
   }
@@ -136,6 +141,38 @@ class ApplicationLoadTest {
     printLines("acknowledged 11 1");
 
     assertThat(stopLoad()).containsExactly("1..51 UNCOVERED ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unanswered, false", "unanswered, true", "rejected, false", "rejected, true"})
+  void ackAfterAnotherRecordedAnswerMakesTheWriteUncovered(String answer, boolean byCheckpoint)
+      throws IOException {
+    simulated.runTicks(20);
+    printLines(answer + " 11 1", "unanswered 11 2");
+    if (byCheckpoint) {
+      simulated.worker.takeCheckpoint("read");
+    }
+    simulated.runTicks(byCheckpoint ? 100 : TIMEOUT_TICKS + 100);
+    printLines("acknowledged 11 1", "acknowledged 11 1", "unanswered 11 2");
+    simulated.runTicks(100);
+
+    IdentitySet writes = new IdentitySet();
+    writes.add(CLIENT_ID, 1, 2);
+    Outcomes committed =
+        simulated.replayStreams(simulated.ledger.committedCount, true).selectOutcomes(writes);
+    assertThat(committed.streamRanges(writes).map(OutcomeRange::outcome))
+        .containsExactly(Outcome.UNCOVERED, Outcome.UNANSWERED);
+    assertThat(stopLoad()).startsWith("1..1 UNCOVERED ", "2..2 UNANSWERED unknown-node");
+  }
+
+  @Test
+  void ackAtTheProgramsExitMakesAnUnansweredWriteUncovered() throws IOException {
+    simulated.runTicks(20);
+    printLines("unanswered 11 1", "acknowledged 11 2");
+    program.outputsAtExit.add(new Program.Line("acknowledged 11 1"));
+    program.outputsAtExit.add(new Program.Line("acknowledged 11 2"));
+
+    assertThat(stopLoad()).containsExactly("1..1 UNCOVERED ", "2..2 ACKNOWLEDGED unknown-node");
   }
 
   @Test
