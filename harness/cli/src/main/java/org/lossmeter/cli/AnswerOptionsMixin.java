@@ -58,7 +58,9 @@ final class AnswerOptionsMixin {
   @Option(
       names = "--threshold",
       paramLabel = "METRIC=LIMIT",
-      split = ",",
+      // An empty element stays in the value and is refused, so that unset variables open no gate.
+      split = "(?<=[^,]),(?=[^,])",
+      splitSynopsisLabel = ",",
       converter = ThresholdConverter.class,
       description =
           "Exit with 5 instead of 0 if a profile under test exceeds LIMIT under any fault, as in downtime_p99=10s or latency_p50=5ms.")

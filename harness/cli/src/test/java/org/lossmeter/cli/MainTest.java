@@ -55,6 +55,7 @@ class MainTest {
   @ParameterizedTest
   @CsvSource({
     "trail, trial",
+    "'report OUT --threshold ,', --threshold",
     "trial --dry-run --set load.rat=1, load.rate",
     "trial --dry-run --set load.rate=1000000 --set load.duration=168h, disk",
     "trial, --output",
