@@ -2,6 +2,7 @@ package org.lossmeter.adapters.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,16 +10,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
+import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.LocalTool;
+import org.lossmeter.adapters.server.ServerLauncher;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
@@ -28,6 +35,9 @@ import org.lossmeter.settings.reader.OverrideFormatter;
 
 /** What {@code failover.tool} makes of an entry in {@code failover_tools}, without a server. */
 class CommandToolTest {
+  private static final String FAILING_COMMAND =
+      "[sh, -c, 'echo login $(cat \"$LOSSMETER_PASSWORD_FILE\") refused; exit 1']";
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -135,6 +145,63 @@ class CommandToolTest {
                 SettingsLoader.load(
                     null, List.of("database.type=postgresql", "failover.manager=command"), 8))
         .hasMessageContaining("needs failover.tool");
+  }
+
+  @Test
+  void failedSetupIsQuotedWithoutThePassword() throws IOException {
+    ProcessConfiguration node =
+        createProcess("{start: 'true', setup: " + FAILING_COMMAND + "}", "database-1");
+    ServerLauncher launcher = createLauncher();
+    launcher.prepareLaunch(node);
+
+    assertMaskedFailure(node, launcher);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"failover-manager", "router-1"})
+  void failedDaemonIsQuotedWithoutThePassword(String name) throws IOException {
+    ProcessConfiguration process =
+        createProcess("{monitor: " + FAILING_COMMAND + ", router: " + FAILING_COMMAND + "}", name);
+    ServerLauncher launcher = createLauncher();
+    Process supervisor =
+        new ProcessBuilder(((LaunchCommand.Native) launcher.prepareLaunch(process)).arguments())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("output.log").toFile())
+            .start();
+    try {
+      assertMaskedFailure(process, launcher);
+    } finally {
+      List<ProcessHandle> descendants = supervisor.descendants().toList();
+      supervisor.destroyForcibly().onExit().join();
+      descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  private static void assertMaskedFailure(ProcessConfiguration process, ServerLauncher launcher) {
+    LocalTool tool = (LocalTool) Adapters.findFailoverTool(process.plan().settings());
+
+    String stackTrace =
+        ExceptionUtils.getStackTrace(catchIOException(() -> tool.setUpProcess(process, launcher)));
+
+    assertThat(stackTrace)
+        .doesNotContain(process.plan().managerPassword(), process.plan().token())
+        .contains("login *** refused");
+  }
+
+  private static ServerLauncher createLauncher() {
+    return new ServerLauncher(Adapters.find("postgresql"), (node, serverDirectory) -> List.of());
+  }
+
+  private ProcessConfiguration createProcess(String entry, String name) throws IOException {
+    return new ProcessConfiguration(
+        LoopbackPlans.createPlan(loadSettings(entry)),
+        name,
+        1,
+        "127.0.0.1",
+        directory.toString(),
+        directory.toString(),
+        null,
+        directory.resolve("local.yaml").toString());
   }
 
   private TrialSettings loadSettings(String entry, String... overrides) throws IOException {

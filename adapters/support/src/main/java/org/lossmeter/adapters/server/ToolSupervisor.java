@@ -163,10 +163,10 @@ final class ToolSupervisor {
     }
   }
 
-  private static String readLogTail(ProcessConfiguration process) throws IOException {
+  private String readLogTail(ProcessConfiguration process) throws IOException {
     String log =
         new String(Files.readAllBytes(Path.of(process.runtimeDirectory(), "output.log")), UTF_8);
-    List<String> lines = log.lines().toList();
+    List<String> lines = maskPasswords(log, process.plan()).lines().toList();
     return StringUtils.right(
         String.join("\n", lines.subList(Math.max(0, lines.size() - 6), lines.size())),
         MAX_QUOTED_CHARACTERS);
@@ -195,9 +195,21 @@ final class ToolSupervisor {
               "sh",
               directory.resolveServerPath(CONTROL_DIRECTORY + "/" + program.getLabel()),
               "LOSSMETER_PRIMARY=" + node.plan().getProcess(primary).address());
-      ServerPrograms.runProgram(
-          wrapper.apply(directory.wrapCommand(command)), describeProgram(program, node));
+      List<String> wrappedCommand = wrapper.apply(directory.wrapCommand(command));
+      try {
+        ServerPrograms.runProgram(wrappedCommand, describeProgram(program, node));
+      } catch (IOException e) {
+        // The exception is not chained, because its message has the unmasked output.
+        throw new IOException(maskPasswords(String.valueOf(e.getMessage()), node.plan()));
+      }
     }
+  }
+
+  /** Masks the passwords of {@code plan} in a program's {@code output}, which gets recorded. */
+  private String maskPasswords(String output, AttemptPlan plan) {
+    return output
+        .replace(access.getAdminLogin(plan).password(), "***")
+        .replace(access.getLoadLogin(plan).password(), "***");
   }
 
   private static String describeProgram(Program program, ProcessConfiguration process) {
