@@ -42,6 +42,12 @@
     </dependency>
     <dependency>
       <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-common</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-rules</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -159,6 +160,21 @@ class DiagnosisTest {
 
     assertThat(diagnoseTrial().totalDowntimeMillis()).containsOnlyNulls();
     assertThat(diagnoseTrial().unrecoveredRounds()).containsExactly(1);
+  }
+
+  /** The load ends at 30 s, and its pending writes are acknowledged before the read ends. */
+  @Test
+  void gapAcrossTheEndOfTheLoadIsNoPermanentOutage() {
+    addAcks(OLD, 0, 10_000);
+    addAcks(NEW, 15_100, 28_500);
+    addAcks(NEW, 30_500, 30_600);
+
+    List<Integer> unrecoveredRounds = diagnoseTrial().unrecoveredRounds();
+
+    KnownIssue.expectFailure(
+        "gap-at-load-end",
+        "Expecting empty but was: [1]",
+        () -> assertThat(unrecoveredRounds).isEmpty());
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -74,6 +75,27 @@ class UnknownNodeTest {
     }
 
     assertThat(builder.reconcile().verdict()).isEqualTo(expected);
+  }
+
+  /**
+   * The lookup failed because the fault killed the server that sent the ack. The rule is right for
+   * this evidence, so a fix must record the ack's node, here and in the adapter.
+   */
+  @Test
+  void oneFailedLookupDoesNotRaiseTheUpperBoundToEveryAck() {
+    builder.manager = "command";
+    builder.toolRouter = true;
+    injectFaultAndSilenceFirstNode();
+    assertThat(builder.reconcile().lossBounds()).isEqualTo(new LossBounds(0, 0));
+    addUnknownAck();
+    addUnknownAckEvents(3_400);
+
+    LossBounds bounds = builder.reconcile().lossBounds();
+
+    KnownIssue.expectFailure(
+        "failed-node-lookup",
+        "21L to be less than or equal to: 1L",
+        () -> assertThat(bounds.upper()).isLessThanOrEqualTo(1));
   }
 
   private void addUnknownAckEvents(long millis) {

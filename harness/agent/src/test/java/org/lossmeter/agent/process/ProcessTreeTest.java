@@ -9,9 +9,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.settings.Signal;
 
 class ProcessTreeTest {
   /** Starts $2 children, and then prints its name $1 and its PID. */
@@ -19,6 +22,33 @@ class ProcessTreeTest {
       "for _ in $(seq $2); do sleep 60 & done; echo $1 $$; wait";
 
   @TempDir Path directory;
+
+  /** The subshell has exited before the root prints the PID of the subshell's child. */
+  @Test
+  void signalReachesAProcessWhoseParentHasExited() throws IOException {
+    String script = "echo $(sleep 60 >/dev/null 2>&1 & echo $!); exec sleep 60";
+    try (OrphanWatchdog watchdog = new OrphanWatchdog(directory)) {
+      ProcessTree tree =
+          ProcessTree.startTree(
+              new ProcessBuilder("sh", "-c", script), /* hasDescendants= */ true, watchdog);
+      ProcessHandle orphan =
+          ProcessHandle.of(Long.parseLong(tree.getRoot().inputReader(UTF_8).readLine()))
+              .orElseThrow();
+      try {
+        List<ProcessHandle> recipients = tree.listRecipients(Signal.KILL);
+
+        assertThat(recipients).contains(tree.getRoot().toHandle());
+        KnownIssue.expectFailure(
+            "signal-misses-orphan",
+            "could not find the following element",
+            () -> assertThat(recipients).contains(orphan));
+      } finally {
+        orphan.destroyForcibly();
+        tree.killTree();
+        tree.awaitExit().join();
+      }
+    }
+  }
 
   /** A failover tool's daemon runs below timeout(1), which leads a process group. */
   @ParameterizedTest

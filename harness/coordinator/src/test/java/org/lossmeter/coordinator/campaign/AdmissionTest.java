@@ -16,13 +16,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.campaign.Admission.Start;
 import org.lossmeter.coordinator.fleet.Reservations;
 import org.lossmeter.coordinator.fleet.SlowMachines;
 import org.lossmeter.coordinator.placement.MachineLoad;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.settings.Role;
@@ -144,6 +147,31 @@ class AdmissionTest {
 
     assertThat(agents).doesNotHaveDuplicates();
     assertThat(listMachines()).filteredOn(MachineLoad::slow).hasSize(2);
+  }
+
+  @Test
+  void oneUnderLoadRoundOfNineDoesNotMarkAMachineSlow() {
+    addMachines(7);
+    CampaignTrial trial =
+        CampaignPlanTest.loadPlan(
+                "{faults: [kill-9], profiles: {a: {}}, settings: {load.clients: 8, load.rate: 300, load.duration: 600s, fault.count: 9}}")
+            .trials()
+            .get(0);
+    Start start = startTrials(List.of(trial)).get(0);
+    AttemptEvidence evidence =
+        AttemptEvidence.NONE
+            .withFaultBegan(true)
+            .withRounds(new RoundTally(9, 8, 0, 0, 0, 0, /* inconclusive= */ 1, 0, 0));
+
+    completeAttempt(
+        start,
+        AttemptSummaries.createSummary(Verdict.INCONCLUSIVE, evidence)
+            .withReasons(List.of(Reason.UNDER_LOAD)));
+
+    KnownIssue.expectFailure(
+        "chance-slow-machine",
+        "Expecting empty but was",
+        () -> assertThat(listMachines()).filteredOn(MachineLoad::slow).isEmpty());
   }
 
   /** Each letter of {@code rounds} is one finished round; u is under_load. */

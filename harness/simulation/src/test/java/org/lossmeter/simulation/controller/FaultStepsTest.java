@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.Terms;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Invalidity;
@@ -232,6 +233,29 @@ class FaultStepsTest {
     }
 
     assertThat(trial.runRound().effectsEndMillis() != null).isEqualTo(exited);
+  }
+
+  /** The tool's supervisor keeps running, so the agent reports no exit of the stopped server. */
+  @Test
+  void restartEndsIfAToolStopsTheServerBetweenTwoPolls() {
+    FakeTrial trial =
+        new FakeTrial(
+            "database.type=postgresql",
+            "failover.manager=command",
+            "failover.tool=example",
+            "fault.steps=" + List.of(KILL, WAIT, RESTART));
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(20_001, () -> trial.cluster.setPrimary("database-1", 1, "second"));
+    trial.runAt(20_001, () -> trial.cluster.silentNodes.add("database-1"));
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.steps()).anyMatch(step -> step.action().equals("restart"));
+    assertThat(round.read().node()).isEqualTo("database-3");
+    KnownIssue.expectFailure(
+        "stopped-before-poll",
+        "Expecting actual not to be null",
+        () -> assertThat(round.effectsEndMillis()).isNotNull());
   }
 
   @Test
