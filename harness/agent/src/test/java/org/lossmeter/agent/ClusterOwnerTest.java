@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.agent.attempt.ClusterLock;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.ClusterOwnership.Assignment;
@@ -129,6 +130,28 @@ class ClusterOwnerTest extends AgentFixture {
 
     api.stopAttempt(GENERATION, SECOND_ATTEMPT_ID, false).join();
     assertThat(hookLog).hasContent("fault");
+  }
+
+  /** An assignment only probes the lock, which the attempt takes later. */
+  @Test
+  void onlyOneOfTwoWaitingRunsMayStart() throws IOException {
+    Credentials credentials = Credentials.loadToken(directory.resolve("token"));
+    AgentOptions options =
+        AgentOptions.createLocal(directory.resolve("other agent"), configuration);
+    try (AgentServer other = new AgentServer(options, credentials, group);
+        AgentClient otherClient = new AgentClient(other.getEndpoint(), credentials, group)) {
+      otherClient.getApi().claim(GENERATION).join();
+      Assignment assignment = new Assignment(GENERATION, other.getEndpoint(), true);
+      assertThat(otherClient.getApi().assignCluster("staging", assignment).join()).isFalse();
+      assertThat(assignCluster()).isTrue();
+
+      boolean secondMayStart = otherClient.getApi().assignCluster("staging", assignment).join();
+
+      KnownIssue.expectFailure(
+          "cluster-lock-race",
+          "the second run may start",
+          () -> assertThat(secondMayStart).as("the second run may start").isFalse());
+    }
   }
 
   @Test
