@@ -25,3 +25,16 @@ server unchanged. Binding with Jackson was rejected by reasoning, not built: mer
 | `fault.at` past the load's length extended the load beyond the disk estimate and the attempt deadline. | code review | Refused. |
 
 A campaign's default seed is 1, not random, because `--resume` compares the resolved plan.
+
+## Schemas
+
+The manual's tables and the three JSON Schemas are generated from `platform/settings/reference.yaml`.
+
+| Option | Decision |
+|---|---|
+| Record what the readers ask for | Rejected by reasoning. Many names are read only under a condition, and a reader has no text for the manual |
+| The readers take their limits from the table | Not built. Several limits and half of the defaults depend on other settings, so the table would need expressions |
+| A table beside the readers, and tests that they agree | Chosen. `SettingsReferenceTest` probes each limit, choice and literal default, and `RecordedFieldsTest` finds a setting without a row |
+
+lossmeter converts every scalar from its text, so `"60_000"`, `SEMI_SYNC` and a list of one without brackets are valid. A schema that refused them
+would mark valid files as wrong. Each type therefore also accepts a string by pattern, and the price is that such a string's range is not checked.

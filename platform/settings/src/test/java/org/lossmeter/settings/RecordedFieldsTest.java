@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Json;
+import org.lossmeter.settings.reference.Schemas;
 
 /** The {@code settings} of a recording are a valid input file. */
 class RecordedFieldsTest {
@@ -56,7 +57,9 @@ class RecordedFieldsTest {
       TrialSettings settings = SettingsLoader.load(null, overrides, 8, RESOLVER);
 
       assertThat(reloadSettings(settings)).isEqualTo(settings);
-      trees.add(Json.getMapper().valueToTree(settings));
+      JsonNode tree = Json.getMapper().valueToTree(settings);
+      assertThat(Schemas.listErrors("trial", tree)).as("names that reference.yaml lacks").isEmpty();
+      trees.add(tree);
     }
 
     for (RecordComponent group : TrialSettings.class.getRecordComponents()) {

@@ -47,7 +47,17 @@ public final class YamlFile {
       StringWriter text = new StringWriter();
       new UnicodeReader(new ByteArrayInputStream(bytes)).transferTo(text);
       checkText(file, text.toString());
-      return parseText("", file.toString(), text.toString());
+      Value document = parseText("", file.toString(), text.toString());
+      if (document.node() instanceof MappingNode mapping) {
+        // Editors find the schema of a JSON file by this entry.
+        mapping
+            .getValue()
+            .removeIf(
+                entry ->
+                    entry.getKeyNode() instanceof ScalarNode key
+                        && key.getValue().equals("$schema"));
+      }
+      return document;
     } catch (CharacterCodingException e) {
       throw new UsageException(file + " is not encoded in UTF-8", e);
     } catch (IOException e) {
