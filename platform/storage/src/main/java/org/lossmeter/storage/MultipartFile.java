@@ -3,6 +3,7 @@ package org.lossmeter.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -111,16 +112,30 @@ public final class MultipartFile implements StorageFile {
   /** Null for a range that includes a detached part, or the last, which every append changes. */
   @Override
   public @Nullable String readVersion(long startOffset, long endOffset) throws IOException {
+    return readVersion(startOffset, endOffset, new HashMap<>());
+  }
+
+  /**
+   * Like {@link #readVersion(long, long)}, for one pass over many ranges.
+   *
+   * @param versionsByPartOffset the versions that the pass has read; initially empty
+   */
+  public @Nullable String readVersion(
+      long startOffset, long endOffset, Map<Long, String> versionsByPartOffset) throws IOException {
     Long firstPartOffset = parts.floorKey(startOffset);
     if (firstPartOffset == null || endOffset > parts.lastKey()) {
       return null;
     }
     StringBuilder version = new StringBuilder();
-    for (StorageFile part : parts.subMap(firstPartOffset, endOffset).values()) {
-      String partVersion = part.readVersion(0, part.getLength());
+    for (Map.Entry<Long, StorageFile> part : parts.subMap(firstPartOffset, endOffset).entrySet()) {
+      String partVersion = versionsByPartOffset.get(part.getKey());
+      if (partVersion == null) {
+        partVersion = part.getValue().readVersion(0, part.getValue().getLength());
+      }
       if (partVersion == null) {
         return null;
       }
+      versionsByPartOffset.put(part.getKey(), partVersion);
       version.append(partVersion).append(';');
     }
     return version.toString();

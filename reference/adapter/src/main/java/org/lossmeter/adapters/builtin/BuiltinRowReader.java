@@ -191,7 +191,7 @@ final class BuiltinRowReader implements RowReader {
           fileName,
           snapshot,
           fileName.equals(StateStore.FILE_NAME)
-              ? () -> decoder.duplicate()::decodeBlock
+              ? () -> decoder.duplicate()::decodeFrame
               : BuiltinRowReader::createLogDecoder,
           sinks);
       return OptionalLong.of(snapshot.boundaries().get(0));

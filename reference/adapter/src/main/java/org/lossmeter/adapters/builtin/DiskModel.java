@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.builtin;
 
+import org.lossmeter.database.format.CounterDictionary;
 import org.lossmeter.database.format.SliceCodec;
 import org.lossmeter.database.log.LogRetention;
 import org.lossmeter.database.log.WriteAheadLog;
@@ -13,10 +14,17 @@ import org.lossmeter.storage.MultipartFile;
 final class DiskModel {
   private static final int CHECKSUM_BYTES = 4;
   private static final int FRAME_HEADER_BYTES = 64;
-  private static final int RUN_HEADER_BYTES = 7;
   private static final int MAX_BATCH_BYTES = 128 << 10;
-  private static final int BLOCK_BYTES = 8 << 10;
   private static final int MAX_GROUPED_CLIENTS = 1 << 10;
+
+  /** A client's first sequence number and their count, in a segment's dictionary. */
+  private static final int DICTIONARY_ENTRY_BYTES = 6;
+
+  /** The mean gamma code of a run's row count. */
+  private static final double RUN_LENGTH_BITS = 3;
+
+  /** A key in the checkpoint and in its replacement, with its list's length. */
+  private static final int CHECKPOINT_KEY_BYTES = 24;
 
   /** A row's size in memory, without its payload. */
   private static final int UNENCODED_ROW_BYTES = 24;
@@ -26,56 +34,85 @@ final class DiskModel {
   static long estimateNodeBytes(TrialSettings settings) {
     LoadSettings load = settings.load();
     double writeCount = (double) load.computeWriteCount();
-    double payloadBytes = load.computeMeanPayloadBytes();
-    double rowBytes = UNENCODED_ROW_BYTES + payloadBytes;
-    double commitCount =
-        (double) load.computeDuration().toNanos()
-            / Math.max(1, settings.database().groupCommitInterval().toNanos());
-    double batchesPerWrite =
-        Math.min(1, Math.max(commitCount / Math.max(1, writeCount), rowBytes / MAX_BATCH_BYTES));
-    double valueBytes =
-        CHECKSUM_BYTES
-            + payloadBytes
-            + computePackedBytes(load.clients())
-            + (load.payloadBytes().size() > 1
-                ? computePackedBytes(load.computeMaxPayloadBytes())
-                : 0);
-    double sequenceBytes =
-        computePackedBytes(writeCount / sumZipfWeights(load.clients(), load.clientSkew()));
-    // A batch stores only the first sequence number of each client.
-    double logSequenceShare =
-        load.clients() > MAX_GROUPED_CLIENTS
-            ? 1
-            : estimateDistinctShare(1 / batchesPerWrite, load.clients(), load.clientSkew());
+    double logRowBytes = estimateLogRowBytes(settings);
+    // A truncated row doubles in size, because its tail holds it in hexadecimal.
+    double tailBytes =
+        settings.fault().count() > 1
+            ? Math.min(WriteAheadLog.MAX_TAIL_BYTES, writeCount * computeUnencodedBytes(load))
+            : 0;
+    // A purge removes whole files before a segment boundary, and runs once per segment.
+    double purgeLagBytes =
+        MultipartFile.DEFAULT_PART_BYTES + 2 * logRowBytes * estimateSegmentRowCount(load);
     double logBytes =
-        valueBytes
-            + estimateKeyBytes(load)
-            + sequenceBytes * logSequenceShare
-            + FRAME_HEADER_BYTES * batchesPerWrite;
-    double stateBytes =
-        valueBytes
-            + sequenceBytes
-            + RUN_HEADER_BYTES
-                * estimateDistinctShare(
-                    StateStore.DEFAULT_MEMTABLE_BYTES / rowBytes, load.keys(), load.keySkew())
-            + FRAME_HEADER_BYTES * Math.min(1, rowBytes / BLOCK_BYTES);
+        Math.min(
+            writeCount * logRowBytes, purgeLagBytes + (double) LogRetention.computeBytes(settings));
+    double checkpointBytes = CHECKPOINT_KEY_BYTES * Math.min(writeCount, load.keys());
     int copyCount =
         settings.fault().steps().stream().anyMatch(step -> step.action() == Action.SNAPSHOT)
             ? 2
             : 1;
-    // A truncated row doubles in size, because its tail holds it in hexadecimal.
-    double tailBytes =
-        settings.fault().count() > 1
-            ? Math.min(WriteAheadLog.MAX_TAIL_BYTES, writeCount * rowBytes)
-            : 0;
-    // A purge removes whole files before a segment boundary, and runs once per segment.
-    double purgeLagBytes =
-        MultipartFile.DEFAULT_PART_BYTES
-            + 2 * logBytes * StateStore.DEFAULT_MEMTABLE_BYTES / rowBytes;
-    double retainedLogBytes =
+    return (long)
+        (copyCount
+            * (writeCount * estimateStateRowBytes(load) + checkpointBytes + logBytes + tailBytes));
+  }
+
+  static double estimateLogRowBytes(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    double commitCount =
+        (double) load.computeDuration().toNanos()
+            / Math.max(1, settings.database().groupCommitInterval().toNanos());
+    double batchesPerWrite =
         Math.min(
-            writeCount * logBytes, purgeLagBytes + (double) LogRetention.computeBytes(settings));
-    return (long) (copyCount * (writeCount * stateBytes + retainedLogBytes + tailBytes));
+            1,
+            Math.max(
+                commitCount / Math.max(1, load.computeWriteCount()),
+                computeUnencodedBytes(load) / MAX_BATCH_BYTES));
+    // A batch stores only the first sequence number of each client.
+    double sequenceShare =
+        load.clients() > MAX_GROUPED_CLIENTS
+            ? 1
+            : estimateDistinctShare(1 / batchesPerWrite, load.clients(), load.clientSkew());
+    return estimateSuffixBytes(load)
+        + computePackedBytes(load.clients())
+        + estimateSequenceBytes(load) * sequenceShare
+        + estimateKeyBytes(load)
+        + FRAME_HEADER_BYTES * batchesPerWrite;
+  }
+
+  static double estimateStateRowBytes(LoadSettings load) {
+    double rowCount = estimateSegmentRowCount(load);
+    double identityBytes =
+        load.clients() <= rowCount / CounterDictionary.MIN_STRINGS_PER_GROUP
+            ? computePackedBytes(rowCount) + DICTIONARY_ENTRY_BYTES * load.clients() / rowCount
+            : computePackedBytes(load.clients()) + estimateSequenceBytes(load);
+    double runsPerRow = estimateDistinctShare(rowCount, load.keys(), load.keySkew());
+    double keyGapBits = 1 + 2 * Math.log(load.keys() / (runsPerRow * rowCount)) / Math.log(2);
+    return estimateSuffixBytes(load)
+        + identityBytes
+        + runsPerRow * (keyGapBits + RUN_LENGTH_BITS) / Byte.SIZE
+        + FRAME_HEADER_BYTES * Math.min(1, computeUnencodedBytes(load) / StateStore.BLOCK_BYTES);
+  }
+
+  private static double estimateSegmentRowCount(LoadSettings load) {
+    return Math.min(
+        StateStore.MAX_MEMTABLE_ROWS,
+        StateStore.DEFAULT_MEMTABLE_BYTES / computeUnencodedBytes(load));
+  }
+
+  private static double computeUnencodedBytes(LoadSettings load) {
+    return UNENCODED_ROW_BYTES + load.computeMeanPayloadBytes();
+  }
+
+  /** Returns the size of a value's checksum, payload and length. */
+  private static double estimateSuffixBytes(LoadSettings load) {
+    return CHECKSUM_BYTES
+        + load.computeMeanPayloadBytes()
+        + (load.payloadBytes().size() > 1 ? computePackedBytes(load.computeMaxPayloadBytes()) : 0);
+  }
+
+  private static double estimateSequenceBytes(LoadSettings load) {
+    return computePackedBytes(
+        load.computeWriteCount() / sumZipfWeights(load.clients(), load.clientSkew()));
   }
 
   /** Returns the expected number of distinct ranks per draw, in {@code drawCount} Zipf draws. */

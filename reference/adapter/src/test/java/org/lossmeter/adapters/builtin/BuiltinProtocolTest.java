@@ -119,13 +119,14 @@ class BuiltinProtocolTest {
       assertThat(replies).hasSize(4).startsWith(1L).endsWith(1L, 2L);
       Snapshot snapshot = Snapshot.readFrom(new ByteReader((byte[]) replies.get(1)));
       List<String> values = new ArrayList<>();
-      new StateDecoder(snapshot.keys())
-          .decodeBlock(
-              snapshot.unflushedFrames(),
-              (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
-                  values.add(new String(value, valueOffset, valueLength, UTF_8)));
+      StateDecoder decoder = new StateDecoder(snapshot.keys());
+      while (snapshot.unflushedFrames().hasRemaining()) {
+        decoder.decodeFrame(
+            snapshot.unflushedFrames(),
+            (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
+                values.add(new String(value, valueOffset, valueLength, UTF_8)));
+      }
       assertThat(values).containsExactly("earlier");
-      assertThat(snapshot.unflushedFrames().hasRemaining()).isFalse();
     }
   }
 

@@ -10,7 +10,6 @@ import static org.lossmeter.adapters.builtin.BuiltinCluster.TIMEOUT;
 import static org.lossmeter.adapters.builtin.BuiltinCluster.waitUntil;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -78,16 +77,8 @@ class BuiltinRoundsTest {
   void shouldNotCountOlderRowsWithAChangedByte(boolean validFrame) throws IOException {
     String cursor = takeCursorsAroundPromotion();
     Path file = getStateFile(NODE_2);
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-    int frameBytes = Frames.peekFrameBytes(new ByteReader(content.array()));
-    content.put(frameBytes / 2, (byte) ~content.get(frameBytes / 2));
-    ByteWriter frame = new ByteWriter();
-    frame.reserveBytes(frameBytes);
-    content.get(frame.getArray(), 0, frameBytes);
-    if (validFrame) {
-      Frames.finishFrame(frame, 0);
-    }
-    Files.write(file, frame.toByteArray(), StandardOpenOption.WRITE);
+    Files.write(
+        file, changeFirstBlock(Files.readAllBytes(file), validFrame), StandardOpenOption.WRITE);
 
     assertThat(reader.countOlderRows(NODE_2, cursor)).isEmpty();
     assertThat(reader.countOlderRows(NODE_2, reader.takeCursor(NODE_2, cursor))).isEmpty();
@@ -96,14 +87,7 @@ class BuiltinRoundsTest {
   @Test
   void shouldNotCountOlderRowsOfAFileThatARenameReplaced() throws IOException {
     String cursor = takeCursorsAroundPromotion();
-    Path file = getStateFile(NODE_2);
-    byte[] content = Files.readAllBytes(file);
-    int frameBytes = Frames.peekFrameBytes(new ByteReader(content));
-    content[frameBytes / 2]++;
-    ByteWriter frame = new ByteWriter();
-    frame.writeBytes(content, 0, frameBytes);
-    Frames.finishFrame(frame, 0);
-    System.arraycopy(frame.getArray(), 0, content, 0, frameBytes);
+    byte[] content = changeFirstBlock(Files.readAllBytes(getStateFile(NODE_2)), true);
     cluster.getDisk(NODE_2).replaceFile(StateStore.FILE_NAME, content);
     String nextCursor = reader.takeCursor(NODE_2, cursor);
     cluster.cutPower(NODE_2);
@@ -217,6 +201,20 @@ class BuiltinRoundsTest {
     promoteSecondNode(true);
     waitUntil(() -> reader.countOlderRows(NODE_2, cursor).orElse(0) == 48);
     return reader.takeCursor(NODE_2, cursor);
+  }
+
+  /** Inverts a byte of the frame after the first dictionary, and returns {@code content}. */
+  private static byte[] changeFirstBlock(byte[] content, boolean validFrame) {
+    int frameOffset = Frames.peekFrameBytes(new ByteReader(content));
+    int frameBytes = Frames.peekFrameBytes(new ByteReader(content, frameOffset, content.length));
+    ByteWriter frame = new ByteWriter();
+    frame.writeBytes(content, frameOffset, frameBytes);
+    frame.getArray()[frameBytes / 2] ^= (byte) 0xff;
+    if (validFrame) {
+      Frames.finishFrame(frame, 0);
+    }
+    System.arraycopy(frame.getArray(), 0, content, frameOffset, frameBytes);
+    return content;
   }
 
   private Path getStateFile(String node) {

@@ -20,6 +20,7 @@ import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.log.WriteAheadLog;
 import org.lossmeter.database.runtime.BackgroundWorker;
 import org.lossmeter.database.runtime.IoTask;
+import org.lossmeter.database.state.Checkpoint;
 import org.lossmeter.database.state.StateStore;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.LoadSettings;
@@ -30,7 +31,11 @@ import org.lossmeter.storage.MultipartFile;
 import org.lossmeter.storage.Storage;
 
 class DiskModelTest {
+  private static final int SEGMENT_COUNT = 4;
+
   private final UniformRandomProvider random = RandomSource.XO_RO_SHI_RO_128_PP.create(1L);
+
+  private record RowBytes(double log, double state) {}
 
   private static final class InlineWorker implements BackgroundWorker {
     @Override
@@ -54,30 +59,38 @@ class DiskModelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "seed=1, 1.1",
-    "load.clients=4000 load.client_skew=0 load.key_skew=0, 1.15",
-    "load.clients=40 load.rate=2000 load.key_skew=1, 1.15",
-    "load.payload_bytes=1000 load.client_skew=3, 1.1",
-    "load.payload_bytes=0 load.keys=10, 1.15"
+    "seed=1, 1.1, 1.02",
+    "load.clients=4000 load.client_skew=0 load.key_skew=0, 1.15, 1.05",
+    "load.clients=40 load.rate=2000 load.key_skew=1, 1.15, 1.05",
+    "load.key_skew=2 load.client_skew=2 load.keys=1000000, 1.15, 1.05",
+    "load.payload_bytes=1000 load.client_skew=3, 1.1, 1.05",
+    "load.clients=5000 load.payload_bytes=1000, 1.1, 1.05",
+    "load.payload_bytes=0 load.keys=10, 1.15, 1.05"
   })
   void slightlyExceedsTheSizeOfTheLastSegment(
-      String overrides, double maxRatio, @TempDir Path directory) throws IOException {
+      String overrides, double maxLogRatio, double maxStateRatio, @TempDir Path directory)
+      throws IOException {
     String fullTrial = "load.writes=200000000 load.clients=400 load.rate=60000 ";
     TrialSettings settings =
         SettingsLoader.load(null, List.of((fullTrial + overrides).split(" ")), 8);
-    double estimatedBytesPerWrite = DiskModel.estimateNodeBytes(settings) / 200e6;
 
-    double bytesPerWrite =
-        measureBytesPerWrite(settings, FileStorage.open(directory, directory.resolve("runtime")));
+    RowBytes measured =
+        measureRowBytes(settings, FileStorage.open(directory, directory.resolve("runtime")));
 
-    System.out.printf(
-        "%s: %.2f bytes per write, %.2f estimated%n",
-        overrides, bytesPerWrite, estimatedBytesPerWrite);
-    assertThat(estimatedBytesPerWrite).isBetween(bytesPerWrite, maxRatio * bytesPerWrite);
+    RowBytes estimated =
+        new RowBytes(
+            DiskModel.estimateLogRowBytes(settings),
+            DiskModel.estimateStateRowBytes(settings.load()));
+    System.out.printf("%s: %s, estimated %s%n", overrides, measured, estimated);
+    assertThat(estimated.log()).isBetween(measured.log(), maxLogRatio * measured.log());
+    assertThat(estimated.state()).isBetween(measured.state(), maxStateRatio * measured.state());
   }
 
-  /** Writes one segment with the sequence numbers of the load's end, which are the widest. */
-  private double measureBytesPerWrite(TrialSettings settings, Storage storage) throws IOException {
+  /**
+   * Measures a segment with the sequence numbers of the load's end, which are the widest. It is not
+   * the first, whose key IDs have no gaps.
+   */
+  private RowBytes measureRowBytes(TrialSettings settings, Storage storage) throws IOException {
     LoadSettings load = settings.load();
     double[] clientWeights = computeZipfWeights(load.clients(), load.clientSkew());
     double writesPerWeight = load.computeWriteCount() / Arrays.stream(clientWeights).sum();
@@ -101,7 +114,7 @@ class DiskModelTest {
                 StateStore.DEFAULT_MEMTABLE_BYTES,
                 MultipartFile.DEFAULT_PART_BYTES,
                 () -> {})) {
-      while (state.getFile().getLength() == 0) {
+      while (state.listBoundariesFrom(LogPosition.START).size() <= SEGMENT_COUNT) {
         for (int index = 0; index < batchRowCount && batch.getByteCount() < 128 << 10; index++) {
           int client = clients.sample();
           byte[] key = ("a:" + (keys.sample() + 1)).getBytes(US_ASCII);
@@ -114,8 +127,13 @@ class DiskModelTest {
         log.appendBatches(batch.finishBatch());
         state.applyLog(log.getEnd().offset(), length -> {});
       }
-      return (double) (log.getEnd().offset() + state.getFile().getLength())
-          / batch.getTotalRecordCount();
+      Checkpoint.Boundary start =
+          state.listBoundariesFrom(LogPosition.START).get(SEGMENT_COUNT - 1);
+      Checkpoint.Boundary end = state.listBoundariesFrom(LogPosition.START).get(SEGMENT_COUNT);
+      double rowCount = (double) (end.position().recordCount() - start.position().recordCount());
+      return new RowBytes(
+          (double) (end.position().offset() - start.position().offset()) / rowCount,
+          (double) (end.stateOffset() - start.stateOffset()) / rowCount);
     }
   }
 

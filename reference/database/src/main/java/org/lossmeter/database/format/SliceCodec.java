@@ -8,8 +8,11 @@ import org.lossmeter.common.Words;
  * <p>The encoding is the lengths, a format (the prefix size and flags), the suffixes and the
  * prefixes. The string count is omitted.
  *
- * <p>If all strings are short, the prefix is the bytes with which all begin. It is stored once, and
- * the bytes of the suffixes are {@link PackedInts}.
+ * <p>With a {@link CounterDictionary} there is no format, and the prefixes are its codes as {@link
+ * PackedInts}.
+ *
+ * <p>Otherwise, if all strings are short, the prefix is the bytes with which all begin. It is
+ * stored once, and the bytes of the suffixes are {@link PackedInts}.
  *
  * <p>Otherwise the suffixes are unchanged, and the prefix is up to {@link #MAX_PREFIX_BYTES} of
  * columns. A column is the 4-byte big-endian integer at one offset of every string, stored as the
@@ -33,6 +36,11 @@ public final class SliceCodec {
   private final ByteWriter shortSuffixes = new ByteWriter();
 
   public void encodeSlices(ByteSlices slices, ByteWriter output) {
+    encodeSlices(slices, CounterDictionary.EMPTY, output);
+  }
+
+  /** {@code dictionary} must be empty or have a code for each of {@code slices}. */
+  public void encodeSlices(ByteSlices slices, CounterDictionary dictionary, ByteWriter output) {
     int count = slices.getCount();
     int[] offsets = slices.getOffsets();
     int[] lengths = column.resize(count);
@@ -44,17 +52,30 @@ public final class SliceCodec {
       maxLength = Math.max(maxLength, lengths[index]);
     }
     column.writeTo(output);
-    if (maxLength <= MAX_SHORT_STRING_BYTES && slices.getByteCount() <= PackedInts.MAX_COUNT) {
+    if (!dictionary.isEmpty()) {
+      gatherSuffixes(slices, CounterDictionary.PREFIX_BYTES, output);
+      dictionary.computeCodes(slices, column.resize(count));
+      column.writeTo(output);
+    } else if (maxLength <= MAX_SHORT_STRING_BYTES
+        && slices.getByteCount() <= PackedInts.MAX_COUNT) {
       encodeShortStrings(slices, countCommonBytes(slices, minLength), output);
     } else {
       encodeColumns(slices, Math.min(MAX_PREFIX_BYTES, minLength), output);
     }
   }
 
-  /** Replaces the content of {@code slices} with the next {@code count} strings of the input. */
   public void decodeSlices(ByteReader input, int count, ByteSlices slices) {
+    decodeSlices(input, count, CounterDictionary.EMPTY, slices);
+  }
+
+  /**
+   * Replaces the content of {@code slices} with the next {@code count} strings of the input, which
+   * were encoded with {@code dictionary}.
+   */
+  public void decodeSlices(
+      ByteReader input, int count, CounterDictionary dictionary, ByteSlices slices) {
     PackedInts lengths = new PackedInts(input, count);
-    int format = input.readSize();
+    int format = dictionary.isEmpty() ? input.readSize() : CounterDictionary.PREFIX_BYTES;
     int prefixBytes = format & PREFIX_SIZE_MASK;
     boolean shortStrings = (format & SHORT_STRINGS_FLAG) != 0;
     if (prefixBytes > Math.min(MAX_PREFIX_BYTES, lengths.getMinimum())
@@ -75,6 +96,11 @@ public final class SliceCodec {
     }
     if (shortStrings) {
       scatterPrefix(input.readSlice(prefixBytes), slices);
+      return;
+    }
+    if (!dictionary.isEmpty()) {
+      column.readFrom(input, count);
+      dictionary.fillPrefixes(column.resize(count), slices);
       return;
     }
     for (int columnOffset = 0; columnOffset < prefixBytes; columnOffset += Integer.BYTES) {

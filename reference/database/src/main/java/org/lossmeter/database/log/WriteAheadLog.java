@@ -26,7 +26,7 @@ public final class WriteAheadLog implements Closeable {
   public static final String FILE_NAME = "log";
 
   /** The size of the truncated tails that a node keeps. The newest is kept whatever its size. */
-  public static final long MAX_TAIL_BYTES = 64 << 20;
+  public static final long MAX_TAIL_BYTES = 16 << 20;
 
   private static final Pattern TAIL_NAME = Pattern.compile("truncated-term-([0-9]+)-records-.*");
   private static final int CHUNK_BYTES = 256 << 10;

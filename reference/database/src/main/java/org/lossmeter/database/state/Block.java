@@ -1,30 +1,25 @@
 package org.lossmeter.database.state;
 
-import java.util.List;
+import java.util.Arrays;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.ByteWriter;
-import org.lossmeter.database.format.Frames;
+import org.lossmeter.database.format.CounterDictionary;
+import org.lossmeter.database.format.GammaInts;
 import org.lossmeter.database.format.IntColumn;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.format.SliceCodec;
 
 /**
- * A reusable buffer for one frame of the state file. Its values are divided into runs. A run is
- * consecutive values of one list, and a block holds at most one run per key. Not thread-safe.
+ * A reusable buffer for the body of a {@link SegmentFrame.Type#BLOCK} frame. Its values are divided
+ * into runs. A run is consecutive values of one list, and the runs' key IDs ascend. Not
+ * thread-safe.
  */
 final class Block {
-  /** The previous block of a list's first run. */
-  static final long NO_OFFSET = -1;
-
   private final SliceCodec codec = new SliceCodec();
   private final ByteSlices values = new ByteSlices();
   private final IntColumn keyIds = new IntColumn();
   private final IntColumn rowCounts = new IntColumn();
-  private final IntColumn previousBlockHighBits = new IntColumn();
-  private final IntColumn previousBlockLowBits = new IntColumn();
-  private final List<IntColumn> runColumns =
-      List.of(keyIds, rowCounts, previousBlockHighBits, previousBlockLowBits);
 
   /** Returns the values of all runs, in run order. */
   ByteSlices getValues() {
@@ -43,50 +38,53 @@ final class Block {
     return rowCounts.getInt(run);
   }
 
-  /** Returns the file offset of the block with the list's preceding run, or {@link #NO_OFFSET}. */
-  long getPreviousBlock(int run) {
-    return ((long) previousBlockHighBits.getInt(run) << Integer.SIZE)
-        | Integer.toUnsignedLong(previousBlockLowBits.getInt(run));
+  /** Returns the run of {@code keyId}, or a negative number. */
+  int findRun(int keyId) {
+    return Arrays.binarySearch(keyIds.resize(getRunCount()), 0, getRunCount(), keyId);
   }
 
-  void addRun(int keyId, int rowCount, long previousBlock) {
+  void addRun(int keyId, int rowCount) {
     keyIds.addInt(keyId);
     rowCounts.addInt(rowCount);
-    previousBlockHighBits.addInt((int) (previousBlock >> Integer.SIZE));
-    previousBlockLowBits.addInt((int) previousBlock);
   }
 
-  /** Appends the content to {@code output} as one frame and removes it from this block. */
-  void drainTo(ByteWriter output) {
-    int frameOffset = Frames.startFrame(output);
+  /** Appends the content to {@code output} and removes it from this block. */
+  void drainTo(CounterDictionary dictionary, ByteWriter output) {
+    int[] gaps = keyIds.resize(getRunCount());
+    for (int run = getRunCount() - 1; run >= 0; run--) {
+      gaps[run] -= run == 0 ? -1 : gaps[run - 1];
+    }
     output.writeVarint(getRunCount());
-    for (IntColumn column : runColumns) {
-      column.writeTo(output);
-      column.resize(0);
-    }
-    codec.encodeSlices(values, output);
+    GammaInts.encodeInts(keyIds, output);
+    GammaInts.encodeInts(rowCounts, output);
+    codec.encodeSlices(values, dictionary, output);
+    keyIds.resize(0);
+    rowCounts.resize(0);
     values.clear();
-    Frames.finishFrame(output, frameOffset);
   }
 
-  /** Replaces the content with the next frame of {@code frames} and verifies its checksum. */
-  void readFrom(ByteReader frames) {
-    ByteReader body = Frames.readBody(frames);
+  /** Replaces the runs with those at the start of {@code body}. */
+  void readRuns(ByteReader body) {
     int runCount = body.readSize();
-    for (IntColumn column : runColumns) {
-      column.readFrom(body, runCount);
+    GammaInts.decodeInts(body, runCount, keyIds);
+    GammaInts.decodeInts(body, runCount, rowCounts);
+    int[] elements = keyIds.resize(runCount);
+    int keyId = -1;
+    for (int run = 0; run < runCount; run++) {
+      keyId += elements[run];
+      if (keyId < 0) {
+        throw new MalformedDataException("key ID of run " + run + " exceeds 31 bits");
+      }
+      elements[run] = keyId;
     }
-    codec.decodeSlices(body, sumRowCounts(), values);
   }
 
-  private int sumRowCounts() {
-    int sum = 0;
+  /** Replaces the values with the rest of the {@code body} that {@link #readRuns} has read. */
+  void readValues(ByteReader body, CounterDictionary dictionary) {
+    long rowCount = 0;
     for (int run = 0; run < getRunCount(); run++) {
-      sum += getRowCount(run);
-      if (getRowCount(run) <= 0 || sum < 0) {
-        throw new MalformedDataException("run of " + getRowCount(run) + " rows is out of range");
-      }
+      rowCount += getRowCount(run);
     }
-    return sum;
+    codec.decodeSlices(body, (int) Math.min(rowCount, Integer.MAX_VALUE), dictionary, values);
   }
 }

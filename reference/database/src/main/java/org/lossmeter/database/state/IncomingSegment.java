@@ -14,7 +14,6 @@ public final class IncomingSegment {
   private final SegmentHeader header;
   private final ListIndex index;
   private final ByteWriter encodedKeys = new ByteWriter();
-  private final Block block = new Block();
   private int missingKeyBytes;
   private int chunkCount;
 
@@ -44,14 +43,7 @@ public final class IncomingSegment {
       encodedKeys.writeBytes(chunk.getArray(), chunk.getOffset(), chunk.getRemaining());
       return;
     }
-    long chunkEndOffset = segments.getFile().getLength() + chunk.getRemaining();
-    for (ByteReader blocks = chunk.duplicate(); blocks.hasRemaining(); ) {
-      long blockOffset = chunkEndOffset - blocks.getRemaining();
-      block.readFrom(blocks);
-      for (int run = 0; run < block.getRunCount(); run++) {
-        index.addRun(block.getKeyId(run), block.getRowCount(run), blockOffset);
-      }
-    }
+    index.countBlocks(chunk.duplicate(), 1);
     segments.getFile().append(chunk.asByteBuffer());
   }
 

@@ -27,17 +27,17 @@ final class Memtable {
   private final IntColumn previousLinks = new IntColumn();
 
   private int[] lastLinks = new int[0];
-  private int unreservedBytes;
+  private final int maxBytes;
+  private boolean reserved;
 
-  /**
-   * The first append allocates {@code expectedBytes}, so that the arrays do not grow by copying.
-   */
-  Memtable(int expectedBytes) {
-    this.unreservedBytes = expectedBytes;
+  /** The first append allocates the full size, so that the arrays do not grow by copying. */
+  Memtable(int maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
-  int getByteCount() {
-    return values.getByteCount() + ROW_OVERHEAD_BYTES * values.getCount();
+  boolean isFull() {
+    return values.getCount() >= StateStore.MAX_MEMTABLE_ROWS
+        || values.getByteCount() + ROW_OVERHEAD_BYTES * values.getCount() >= maxBytes;
   }
 
   /** Returns the values by row index. */
@@ -47,7 +47,7 @@ final class Memtable {
 
   /** Appends each of {@code newValues} under the key ID at the same index. */
   void appendRows(int[] newKeyIds, ByteSlices newValues) {
-    if (unreservedBytes > 0 && newValues.getCount() > 0) {
+    if (!reserved && newValues.getCount() > 0) {
       reserveRows(newValues.getByteCount() / newValues.getCount());
     }
     int firstRow = values.getCount();
@@ -102,8 +102,10 @@ final class Memtable {
 
   private void reserveRows(int valueBytes) {
     // The last batch ends after the expected size.
-    int rowCount = (unreservedBytes + unreservedBytes / 32) / (valueBytes + ROW_OVERHEAD_BYTES);
-    unreservedBytes = 0;
+    int rowCount =
+        Math.min(StateStore.MAX_MEMTABLE_ROWS, maxBytes / (valueBytes + ROW_OVERHEAD_BYTES));
+    rowCount += rowCount / 32;
+    reserved = true;
     values.ensureCapacity(rowCount, rowCount * valueBytes);
     keyIds.resize(rowCount);
   }

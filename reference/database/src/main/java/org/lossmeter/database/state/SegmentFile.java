@@ -2,7 +2,9 @@ package org.lossmeter.database.state;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.FrameReader;
@@ -24,20 +26,23 @@ import org.slf4j.LoggerFactory;
 final class SegmentFile implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFile.class);
   private static final String CHECKPOINT_FILE_NAME = "checkpoint";
+  private static final int MAX_CACHED_READER_COUNT = 256;
 
   record Recovery(Checkpoint checkpoint, KeyDictionary keys) {}
 
   private final Storage storage;
-  private final StorageFile file;
+  private final MultipartFile file;
   private final FrameReader reader;
   private final FileVerifier verifier;
-  private final Block block = new Block();
+
+  /** By the index of the segment. Only {@link #readRange} fills it. */
+  private final Map<Integer, SegmentReader> cachedReaders = new HashMap<>();
 
   SegmentFile(Storage storage, WriteAheadLog log, int partBytes) throws IOException {
     this.storage = storage;
     this.file = new MultipartFile(storage, StateStore.FILE_NAME, partBytes);
     this.verifier = new FileVerifier(log, file);
-    this.reader = new FrameReader(file, SegmentEncoder.BLOCK_BYTES);
+    this.reader = new FrameReader(file, StateStore.BLOCK_BYTES);
   }
 
   StorageFile getFile() {
@@ -111,9 +116,14 @@ final class SegmentFile implements Closeable {
     ListIndex index = base.index().copyWithKeyCount(base.getEnd().keyCount());
     long offset = end.stateOffset();
     while (offset < base.getEnd().stateOffset()) {
-      offset += readBlock(base, offset);
-      index.removeBlock(block, end.stateOffset());
+      ByteReader frames = reader.readChunk(offset, base.getEnd().stateOffset());
+      if (!frames.hasRemaining()) {
+        throw new MalformedDataException("the frame at offset " + offset + " is incomplete");
+      }
+      offset += frames.getRemaining();
+      index.countBlocks(frames, -1);
     }
+    cachedReaders.clear();
     Checkpoint checkpoint =
         new Checkpoint(
             retained,
@@ -126,29 +136,26 @@ final class SegmentFile implements Closeable {
 
   /** Passes the list's runs to {@code range}, from the last one back to the first that it needs. */
   void readRange(Checkpoint checkpoint, int keyId, ListRange range) throws IOException {
-    long blockOffset = checkpoint.index().getLastBlock(keyId);
-    while (!range.isComplete()) {
-      readBlock(checkpoint, blockOffset);
-      int run = 0;
-      int firstRow = 0;
-      while (block.getKeyId(run) != keyId) {
-        firstRow += block.getRowCount(run++);
+    List<Checkpoint.Boundary> boundaries = checkpoint.boundaries();
+    for (int index = boundaries.size() - 2; !range.isComplete(); index--) {
+      SegmentReader segment = cachedReaders.get(index);
+      if (segment == null) {
+        segment =
+            new SegmentReader(
+                reader,
+                boundaries.get(index).stateOffset(),
+                boundaries.get(index + 1).stateOffset());
+        if (cachedReaders.size() < MAX_CACHED_READER_COUNT) {
+          cachedReaders.put(index, segment);
+        }
       }
-      range.prependValues(block.getValues(), firstRow, block.getRowCount(run));
-      blockOffset = block.getPreviousBlock(run);
+      segment.readRange(keyId, range);
     }
   }
 
   @Override
   public void close() throws IOException {
     file.close();
-  }
-
-  /** Loads the frame at {@code offset} into {@link #block} and returns its size. */
-  private int readBlock(Checkpoint checkpoint, long offset) throws IOException {
-    ByteReader frames = reader.readChunk(offset, checkpoint.getEnd().stateOffset());
-    block.readFrom(frames);
-    return frames.getOffset();
   }
 
   private Recovery decodeCheckpoint(byte[] content) throws IOException {

@@ -1,17 +1,20 @@
 package org.lossmeter.database.state;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.CounterDictionary;
 import org.lossmeter.database.format.IntColumn;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.recording.RowSink;
 
-/** Decodes exported state blocks into rows. Not thread-safe. */
+/** Decodes exported segments into rows. Not thread-safe. */
 public final class StateDecoder {
   private final Block block = new Block();
   private final IntColumn rowKeyIds = new IntColumn();
   private final ByteSlices keys;
+  private @Nullable CounterDictionary dictionary;
 
   /** {@code encodedKeys} is the result of {@link StateStore#encodeKeys}. */
   public StateDecoder(ByteReader encodedKeys) {
@@ -32,9 +35,24 @@ public final class StateDecoder {
     return new StateDecoder(keys);
   }
 
-  /** Consumes one frame, passes its rows to {@code sink} and returns their number. */
-  public int decodeBlock(ByteReader frames, RowSink sink) {
-    block.readFrom(frames);
+  /**
+   * Consumes one frame, passes its rows to {@code sink} and returns their number. The frames of a
+   * segment must be decoded in order.
+   */
+  public int decodeFrame(ByteReader frames, RowSink sink) {
+    SegmentFrame frame = SegmentFrame.readFrom(frames);
+    if (frame.type() != SegmentFrame.Type.BLOCK) {
+      dictionary =
+          frame.type() == SegmentFrame.Type.DICTIONARY
+              ? CounterDictionary.readFrom(frame.body())
+              : null;
+      return 0;
+    }
+    if (dictionary == null) {
+      throw new MalformedDataException("a block precedes the dictionary of its segment");
+    }
+    block.readRuns(frame.body());
+    block.readValues(frame.body(), dictionary);
     int rowCount = block.getValues().getCount();
     sink.acceptRows(ByteSlices.asRows(keys, expandRuns(rowCount), block.getValues()));
     return rowCount;

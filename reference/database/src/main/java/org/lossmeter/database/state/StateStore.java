@@ -25,13 +25,19 @@ import org.lossmeter.storage.StorageFile;
 public final class StateStore implements Closeable {
   public static final String FILE_NAME = "state";
   public static final int DEFAULT_MEMTABLE_BYTES = 16 << 20;
+
+  /** With the batch that reaches it, a segment's dictionary codes still fit 17 bits. */
+  public static final int MAX_MEMTABLE_ROWS = (1 << 17) - 4096;
+
+  /** A block ends with the first value that makes it this large before encoding. */
+  public static final int BLOCK_BYTES = 32 << 10;
+
   public static final int MAX_KEY_COUNT = 2_000_000;
   private static final int MAX_TOTAL_KEY_BYTES = 32 << 20;
 
   private final WriteAheadLog log;
   private final SegmentFile segments;
   private final BackgroundWorker flushWorker;
-  private final int memtableBytes;
   private final Runnable flushListener;
   private final LogRecords records = new LogRecords();
   private Memtable activeMemtable;
@@ -60,7 +66,6 @@ public final class StateStore implements Closeable {
     this.log = log;
     this.segments = new SegmentFile(storage, log, partBytes);
     this.flushWorker = flushWorker;
-    this.memtableBytes = memtableBytes;
     this.flushListener = flushListener;
     this.activeMemtable = new Memtable(memtableBytes);
     this.flushingMemtable = new Memtable(memtableBytes);
@@ -257,14 +262,14 @@ public final class StateStore implements Closeable {
 
   /** Starts a flush if one is due, and returns whether the active memtable accepts a batch. */
   private boolean ensureMemtableCapacity() {
-    if (activeMemtable.getByteCount() >= memtableBytes && !flushWorker.isBusy()) {
+    if (activeMemtable.isFull() && !flushWorker.isBusy()) {
       Memtable fullMemtable = activeMemtable;
       activeMemtable = flushingMemtable;
       flushingMemtable = fullMemtable;
       Flush flush = new Flush();
       flushWorker.submitTask(flush::writeSegment, flush::installCheckpoint);
     }
-    return activeMemtable.getByteCount() < memtableBytes;
+    return !activeMemtable.isFull();
   }
 
   /** Captures on the node's thread the mutable data that the background thread needs. */

@@ -11,18 +11,29 @@ import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.database.protocol.SegmentVersion;
 import org.lossmeter.storage.StorageFile;
 
-/** Detects changes of the state's segments without decoding them. Usable on any thread. */
+/**
+ * Detects changes of the state's segments without decoding them. A reader keeps an entry for each,
+ * so small segments count as one, and the last ones are omitted until they fill {@link
+ * #GROUP_BYTES}. Usable on any thread.
+ */
 public final class StoredSegments {
   private static final int CHUNK_BYTES = 256 << 10;
+  private static final int GROUP_BYTES = 8 << 20;
 
   private final StorageFile file;
-  private final List<Checkpoint.Boundary> boundaries;
+  private final List<Checkpoint.Boundary> boundaries = new ArrayList<>();
   private final byte[] encodedKeys;
 
   /** Must be called on the node's thread. */
   public StoredSegments(StateStore state) {
     file = state.getFile();
-    boundaries = state.listBoundariesFrom(LogPosition.START);
+    long minOffset = 0;
+    for (Checkpoint.Boundary boundary : state.listBoundariesFrom(LogPosition.START)) {
+      if (boundary.stateOffset() >= minOffset) {
+        boundaries.add(boundary);
+        minOffset = boundary.stateOffset() + GROUP_BYTES;
+      }
+    }
     encodedKeys = state.encodeKeys();
   }
 

@@ -3,6 +3,7 @@ package org.lossmeter.database.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -27,6 +28,26 @@ public final class TestSlices {
       for (int offset = 0; offset < bytes.length; offset++) {
         bytes[offset] = (byte) (template[offset] ^ random.nextInt(1 << varyingBitCounts[offset]));
       }
+      slices.addSlice(bytes, 0, bytes.length);
+    }
+    return slices;
+  }
+
+  /**
+   * Draws strings that begin with a group and that group's counter, which may repeat, fall or skip.
+   */
+  public static ByteSlices drawCounterSlices(Random random, int count) {
+    int firstGroup = random.nextInt(1 << 20);
+    long[] counters = random.longs(1 + random.nextInt(12), 1L << 30, 1L << 62).toArray();
+    int maxStep = 1 << random.nextInt(16);
+    int suffixLengthCount = 1 + random.nextInt(1 << random.nextInt(7));
+    ByteSlices slices = new ByteSlices();
+    for (int index = 0; index < count; index++) {
+      int group = random.nextInt(1 + random.nextInt(counters.length));
+      counters[group] += random.nextInt(-1, maxStep + 1);
+      byte[] bytes = new byte[CounterDictionary.PREFIX_BYTES + random.nextInt(suffixLengthCount)];
+      random.nextBytes(bytes);
+      ByteBuffer.wrap(bytes).putInt(firstGroup + group).putLong(counters[group]);
       slices.addSlice(bytes, 0, bytes.length);
     }
     return slices;

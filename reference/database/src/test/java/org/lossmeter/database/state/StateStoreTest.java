@@ -288,7 +288,7 @@ class StateStoreTest {
     List<String> rows = new ArrayList<>();
     for (ByteReader frames : List.of(new ByteReader(file), state.copyUnflushedRows().get())) {
       while (frames.hasRemaining()) {
-        decoder.decodeBlock(frames, TestLogs.createSink(rows));
+        decoder.decodeFrame(frames, TestLogs.createSink(rows));
       }
     }
     return rows;
