@@ -94,8 +94,10 @@ final class DiskModel {
   }
 
   private static double estimateSegmentRowCount(LoadSettings load) {
+    double writeCount = (double) Math.max(1, load.computeWriteCount());
+    double keyCount = writeCount * estimateDistinctShare(writeCount, load.keys(), load.keySkew());
     return Math.min(
-        StateStore.MAX_MEMTABLE_ROWS,
+        (double) StateStore.computeMaxMemtableRows((long) keyCount),
         StateStore.DEFAULT_MEMTABLE_BYTES / computeUnencodedBytes(load));
   }
 

@@ -63,6 +63,7 @@ class DiskModelTest {
     "load.clients=4000 load.client_skew=0 load.key_skew=0, 1.15, 1.05",
     "load.clients=40 load.rate=2000 load.key_skew=1, 1.15, 1.05",
     "load.key_skew=2 load.client_skew=2 load.keys=1000000, 1.15, 1.05",
+    "load.keys=1900000 load.key_skew=0.5, 1.15, 1.15",
     "load.payload_bytes=1000 load.client_skew=3, 1.1, 1.05",
     "load.clients=5000 load.payload_bytes=1000, 1.1, 1.05",
     "load.payload_bytes=0 load.keys=10, 1.15, 1.05"

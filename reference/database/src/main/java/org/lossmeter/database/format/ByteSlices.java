@@ -121,7 +121,11 @@ public final class ByteSlices {
 
   private void ensureSliceCapacity(int sliceCount) {
     if (sliceCount >= offsets.length) {
-      offsets = Arrays.copyOf(offsets, sliceCount + sliceCount / 2);
+      growOffsets(sliceCount);
     }
+  }
+
+  private void growOffsets(int sliceCount) {
+    offsets = Arrays.copyOf(offsets, sliceCount + sliceCount / 2);
   }
 }

@@ -84,8 +84,13 @@ public final class ByteWriter {
 
   void ensureCapacity(int byteCount) {
     if (byteCount > array.length - length - Long.BYTES) {
-      int capacity = Math.addExact(length + Long.BYTES, byteCount);
-      array = Arrays.copyOf(array, Math.max(capacity, length + length / 2));
+      growArray(byteCount);
     }
+  }
+
+  /** Separate, so that the quick compiler inlines {@link #ensureCapacity}. */
+  private void growArray(int byteCount) {
+    int capacity = Math.addExact(length + Long.BYTES, byteCount);
+    array = Arrays.copyOf(array, Math.max(capacity, length + length / 2));
   }
 }

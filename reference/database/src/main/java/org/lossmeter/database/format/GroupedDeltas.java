@@ -73,6 +73,6 @@ final class GroupedDeltas {
   }
 
   private static int computeGroup(byte[] array, int offset) {
-    return (int) ByteWriter.INT.get(array, offset) & (MAX_GROUP_COUNT - 1);
+    return (array[offset + 2] << Byte.SIZE | (array[offset + 3] & 0xFF)) & (MAX_GROUP_COUNT - 1);
   }
 }

@@ -278,16 +278,14 @@ public final class WriteAheadLog implements Closeable {
       while (offset < end.offset()) {
         ByteReader frames = readBatches(offset, end.offset());
         offset += frames.getRemaining();
-        StringBuilder lines = new StringBuilder();
-        while (frames.hasRemaining()) {
-          LogBatch.readFrom(frames)
-              .readRecords(
-                  (key, keyOffset, keyLength, value, valueOffset, valueLength) ->
-                      lines.append(
-                          RowCsv.formatLine(
-                              key, keyOffset, keyLength, value, valueOffset, valueLength)));
-        }
-        tail.append(ByteBuffer.wrap(lines.toString().getBytes(UTF_8)));
+        String lines =
+            RowCsv.formatLines(
+                sink -> {
+                  while (frames.hasRemaining()) {
+                    LogBatch.readFrom(frames).readRecords(sink);
+                  }
+                });
+        tail.append(ByteBuffer.wrap(lines.getBytes(UTF_8)));
       }
       tail.sync();
     }

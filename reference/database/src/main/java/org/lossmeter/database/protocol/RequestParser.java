@@ -1,6 +1,7 @@
 package org.lossmeter.database.protocol;
 
 import java.util.Arrays;
+import org.lossmeter.common.Words;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.format.MalformedDataException;
 
@@ -16,14 +17,13 @@ public final class RequestParser {
 
   private static final byte[] NO_INPUT = new byte[0];
 
-  private enum State {
-    TYPE,
-    DIGITS,
-    LENGTH_LINE_FEED,
-    CONTENT,
-    CONTENT_CARRIAGE_RETURN,
-    CONTENT_LINE_FEED
-  }
+  // The next expected input, in order. A store of an enum constant would cost a write barrier.
+  private static final int TYPE = 0;
+  private static final int DIGITS = 1;
+  private static final int LENGTH_LINE_FEED = 2;
+  private static final int CONTENT = 3;
+  private static final int CONTENT_CARRIAGE_RETURN = 4;
+  private static final int CONTENT_LINE_FEED = 5;
 
   private final ByteSlices request = new ByteSlices();
 
@@ -31,7 +31,7 @@ public final class RequestParser {
   private int inputOffset;
   private int inputLength;
   private boolean inputBorrowed;
-  private State state = State.TYPE;
+  private int state = TYPE;
   private int missingArgumentCount;
   private int availableBytes;
   private int number;
@@ -83,78 +83,88 @@ public final class RequestParser {
    * @throws MalformedDataException if the request is invalid or exceeds {@code maxRequestBytes}
    */
   public boolean parseRequest(int maxRequestBytes) {
-    while (inputOffset < inputLength) {
-      switch (state) {
-        case TYPE -> {
-          expectByte(missingArgumentCount == 0 ? '*' : '$', State.DIGITS);
-          number = -1;
-        }
-        case DIGITS -> parseDigit(input[inputOffset++]);
-        case LENGTH_LINE_FEED -> {
-          expectByte('\n', missingArgumentCount == 0 ? State.TYPE : State.CONTENT);
-          acceptLength(maxRequestBytes);
-        }
-        case CONTENT -> copyContent();
-        case CONTENT_CARRIAGE_RETURN -> expectByte('\r', State.CONTENT_LINE_FEED);
-        case CONTENT_LINE_FEED -> {
-          expectByte('\n', State.TYPE);
-          if (--missingArgumentCount == 0) {
-            return true;
+    byte[] bytes = input;
+    int limit = inputLength;
+    int offset = inputOffset;
+    boolean complete = false;
+    // Each state falls through to the next, so a whole argument takes one iteration.
+    while (offset < limit && !complete) {
+      if (state == TYPE) {
+        expectByte(missingArgumentCount == 0 ? '*' : '$', bytes[offset++]);
+        number = -1;
+        state = DIGITS;
+      }
+      while (state == DIGITS && offset < limit) {
+        byte character = bytes[offset++];
+        if (character == '\r' && number >= 0) {
+          state = LENGTH_LINE_FEED;
+        } else if (character < '0' || character > '9' || number == 0) {
+          throw new MalformedDataException(
+              "unexpected byte " + (character & 0xFF) + " in a length");
+        } else {
+          number = (number < 0 ? 0 : 10 * number) + character - '0';
+          if (number > (missingArgumentCount == 0 ? MAX_ARGUMENT_COUNT : availableBytes)) {
+            throw createLimitException();
           }
         }
       }
+      if (state == LENGTH_LINE_FEED && offset < limit) {
+        expectByte('\n', bytes[offset++]);
+        if (missingArgumentCount == 0) {
+          startRequest(maxRequestBytes);
+          continue;
+        }
+        availableBytes -= number;
+        contentOffset = request.reserveSlice(number);
+        state = CONTENT;
+      }
+      if (state == CONTENT) {
+        int byteCount = Math.min(number, limit - offset);
+        Words.copyWithOverrun(bytes, offset, request.getArray(), contentOffset, byteCount);
+        offset += byteCount;
+        contentOffset += byteCount;
+        number -= byteCount;
+        state = number == 0 ? CONTENT_CARRIAGE_RETURN : CONTENT;
+      }
+      if (state == CONTENT_CARRIAGE_RETURN && offset < limit) {
+        expectByte('\r', bytes[offset++]);
+        state = CONTENT_LINE_FEED;
+      }
+      if (state == CONTENT_LINE_FEED && offset < limit) {
+        expectByte('\n', bytes[offset++]);
+        state = TYPE;
+        complete = --missingArgumentCount == 0;
+      }
     }
-    return false;
+    inputOffset = offset;
+    return complete;
   }
 
-  private void parseDigit(byte character) {
-    if (character == '\r' && number >= 0) {
-      state = State.LENGTH_LINE_FEED;
-      return;
-    }
-    if (character < '0' || character > '9' || number == 0) {
-      throw new MalformedDataException("unexpected byte " + (character & 0xFF) + " in a length");
-    }
-    number = Math.max(number, 0) * 10 + character - '0';
-    if (missingArgumentCount == 0 && number > MAX_ARGUMENT_COUNT) {
-      throw new MalformedDataException(
-          "request has more than " + MAX_ARGUMENT_COUNT + " arguments");
-    }
-    if (missingArgumentCount > 0 && number > availableBytes) {
-      throw new MalformedDataException(
-          "argument exceeds the request's remaining " + availableBytes + " bytes");
-    }
-  }
-
-  private void acceptLength(int maxRequestBytes) {
-    if (missingArgumentCount > 0) {
-      availableBytes -= number;
-      contentOffset = request.reserveSlice(number);
-    } else if (number == 0) {
-      throw new MalformedDataException("request has no command name");
-    } else {
-      request.clear();
-      missingArgumentCount = number;
-      availableBytes = maxRequestBytes;
-    }
-  }
-
-  private void copyContent() {
-    int byteCount = Math.min(number, inputLength - inputOffset);
-    System.arraycopy(input, inputOffset, request.getArray(), contentOffset, byteCount);
-    inputOffset += byteCount;
-    contentOffset += byteCount;
-    number -= byteCount;
+  private void startRequest(int maxRequestBytes) {
     if (number == 0) {
-      state = State.CONTENT_CARRIAGE_RETURN;
+      throw new MalformedDataException("request has no command name");
+    }
+    request.clear();
+    missingArgumentCount = number;
+    availableBytes = maxRequestBytes;
+    state = TYPE;
+  }
+
+  private MalformedDataException createLimitException() {
+    return new MalformedDataException(
+        missingArgumentCount == 0
+            ? "request has more than " + MAX_ARGUMENT_COUNT + " arguments"
+            : "argument exceeds the request's remaining " + availableBytes + " bytes");
+  }
+
+  private static void expectByte(char expected, byte actual) {
+    if (actual != expected) {
+      throw createByteException(expected, actual);
     }
   }
 
-  private void expectByte(char expected, State nextState) {
-    int actual = Byte.toUnsignedInt(input[inputOffset++]);
-    if (actual != expected) {
-      throw new MalformedDataException("expected byte " + (int) expected + ", found " + actual);
-    }
-    state = nextState;
+  private static MalformedDataException createByteException(char expected, byte actual) {
+    return new MalformedDataException(
+        "expected byte " + (int) expected + ", found " + Byte.toUnsignedInt(actual));
   }
 }

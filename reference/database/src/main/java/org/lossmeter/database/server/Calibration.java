@@ -50,13 +50,15 @@ public final class Calibration {
     }
     byte[] array = request.getArray();
     String line =
-        RowCsv.formatLine(
-            array,
-            request.getOffset(1),
-            request.getLength(1),
-            array,
-            request.getOffset(2),
-            request.getLength(2));
+        RowCsv.formatLines(
+            sink ->
+                sink.acceptRow(
+                    array,
+                    request.getOffset(1),
+                    request.getLength(1),
+                    array,
+                    request.getOffset(2),
+                    request.getLength(2)));
     Files.writeString(file, line, StandardOpenOption.APPEND);
     return true;
   }

@@ -143,7 +143,7 @@ final class ExportCommands {
     List<Checkpoint.Boundary> boundaries = state.listBoundariesFrom(start);
     long rowCount = countRowsFrom(boundaries.get(0));
     List<Long> offsets = boundaries.stream().map(Checkpoint.Boundary::stateOffset).toList();
-    ByteReader keys = new ByteReader(state.encodeKeys());
+    ByteReader keys = state.viewKeys();
     Supplier<ByteReader> unflushedRows = state.copyUnflushedRows();
     return () -> new Snapshot(rowCount, offsets, keys, unflushedRows.get());
   }

@@ -27,8 +27,8 @@ public final class IncomingSegment {
     this.header = header;
     this.index = base.index().copyWithKeyCount(header.keyCount());
     this.missingKeyBytes = header.keyBytes();
-    byte[] olderKeys = keys.encodeKeys(0, base.getEnd().keyCount());
-    encodedKeys.writeBytes(olderKeys, 0, olderKeys.length);
+    ByteReader olderKeys = keys.viewKeys(0, base.getEnd().keyCount());
+    encodedKeys.writeBytes(olderKeys.getArray(), olderKeys.getOffset(), olderKeys.getRemaining());
     segments.discardUnfinishedSegment(base);
   }
 
@@ -59,7 +59,7 @@ public final class IncomingSegment {
     return index;
   }
 
-  byte[] getEncodedKeys() {
-    return encodedKeys.toByteArray();
+  ByteReader getEncodedKeys() {
+    return encodedKeys.asReader();
   }
 }

@@ -29,25 +29,38 @@ final class KeyDictionary {
   private long[] batchTags = new long[0];
   private int[] batchKeyIds = new int[0];
 
-  /** Creates a dictionary of the first {@code keyCount} keys of an {@link #encodeKeys} result. */
-  static KeyDictionary decodeKeys(byte[] encodedKeys, int keyCount) {
-    KeyDictionary dictionary = new KeyDictionary();
-    ByteReader input = new ByteReader(encodedKeys);
-    for (int keyId = 0; keyId < keyCount; keyId++) {
+  /** Creates a dictionary of the first {@code keyCount} keys of a {@link #viewKeys} result. */
+  static KeyDictionary decodeKeys(ByteReader encodedKeys, int keyCount) {
+    return new KeyDictionary().withKeys(encodedKeys, keyCount);
+  }
+
+  /** Like {@link #decodeKeys}, but extends and returns this dictionary if its keys come first. */
+  KeyDictionary withKeys(ByteReader encodedKeys, int keyCount) {
+    ByteReader input = encodedKeys.duplicate();
+    if (getKeyCount() > keyCount
+        || getEncodedBytes() > input.getRemaining()
+        || !input.readSlice(getEncodedBytes()).asByteBuffer().equals(fields.asByteBuffer())) {
+      return decodeKeys(encodedKeys, keyCount);
+    }
+    byte[] array = input.getArray();
+    for (int keyId = getKeyCount(); keyId < keyCount; keyId++) {
       int length = input.readSize();
       int offset = input.skipBytes(length);
-      dictionary.internKey(computeTag(encodedKeys, offset, length), encodedKeys, offset, length);
+      internKey(computeTag(array, offset, length), array, offset, length);
     }
-    return dictionary;
+    return this;
   }
 
-  byte[] encodeKeys() {
-    return fields.toByteArray();
+  /**
+   * Returns the keys from {@code startId} to before {@code endId} as length-prefixed fields. Their
+   * bytes never change, so another thread may read them.
+   */
+  ByteReader viewKeys(int startId, int endId) {
+    return new ByteReader(fields.getArray(), findFieldOffset(startId), findFieldOffset(endId));
   }
 
-  /** Returns the part of {@link #encodeKeys()} from {@code startId} to before {@code endId}. */
-  byte[] encodeKeys(int startId, int endId) {
-    return Arrays.copyOfRange(fields.getArray(), findFieldOffset(startId), findFieldOffset(endId));
+  ByteReader viewKeys() {
+    return viewKeys(0, getKeyCount());
   }
 
   private int findFieldOffset(int keyId) {

@@ -30,13 +30,13 @@ final class Memtable {
   private final int maxBytes;
   private boolean reserved;
 
-  /** The first append allocates the full size, so that the arrays do not grow by copying. */
+  /** The first append allocates the usual size, so that the arrays do not grow by copying. */
   Memtable(int maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  boolean isFull() {
-    return values.getCount() >= StateStore.MAX_MEMTABLE_ROWS
+  boolean isFull(int keyCount) {
+    return values.getCount() >= StateStore.computeMaxMemtableRows(keyCount)
         || values.getByteCount() + ROW_OVERHEAD_BYTES * values.getCount() >= maxBytes;
   }
 
@@ -103,7 +103,9 @@ final class Memtable {
   private void reserveRows(int valueBytes) {
     // The last batch ends after the expected size.
     int rowCount =
-        Math.min(StateStore.MAX_MEMTABLE_ROWS, maxBytes / (valueBytes + ROW_OVERHEAD_BYTES));
+        (int)
+            Math.min(
+                StateStore.computeMaxMemtableRows(0), maxBytes / (valueBytes + ROW_OVERHEAD_BYTES));
     rowCount += rowCount / 32;
     reserved = true;
     values.ensureCapacity(rowCount, rowCount * valueBytes);

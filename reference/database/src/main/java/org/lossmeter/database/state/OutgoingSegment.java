@@ -29,8 +29,7 @@ public final class OutgoingSegment {
       throw new MalformedDataException("no segment begins at " + start);
     }
     Checkpoint.Boundary end = boundaries.get(1);
-    newKeys =
-        new ByteReader(state.getKeys().encodeKeys(boundaries.get(0).keyCount(), end.keyCount()));
+    newKeys = state.getKeys().viewKeys(boundaries.get(0).keyCount(), end.keyCount());
     offset = boundaries.get(0).stateOffset();
     header =
         new SegmentHeader(

@@ -34,6 +34,7 @@ final class SegmentFile implements Closeable {
   private final MultipartFile file;
   private final FrameReader reader;
   private final FileVerifier verifier;
+  private final ByteWriter checkpointBuffer = new ByteWriter();
 
   /** By the index of the segment. Only {@link #readRange} fills it. */
   private final Map<Integer, SegmentReader> cachedReaders = new HashMap<>();
@@ -61,7 +62,7 @@ final class SegmentFile implements Closeable {
         recovery = decodeCheckpoint(content);
       } catch (MalformedDataException e) {
         LOGGER.warn("Rebuilding the state from the log: {}", e.getMessage());
-        saveCheckpoint(Checkpoint.EMPTY, new byte[0]);
+        saveCheckpoint(Checkpoint.EMPTY, new ByteReader(new byte[0]));
       }
     }
     discardUnfinishedSegment(recovery.checkpoint());
@@ -78,7 +79,7 @@ final class SegmentFile implements Closeable {
 
   /** Appends {@code memtable} durably. The log must be durable through {@code history}. */
   Checkpoint appendSegment(
-      Checkpoint base, Memtable memtable, LogHistory history, byte[] encodedKeys, int keyCount)
+      Checkpoint base, Memtable memtable, LogHistory history, ByteReader encodedKeys, int keyCount)
       throws IOException {
     ListIndex index = base.index().copyWithKeyCount(keyCount);
     discardUnfinishedSegment(base);
@@ -106,7 +107,7 @@ final class SegmentFile implements Closeable {
   }
 
   /** Removes every segment that holds a record after {@code logOffset}. */
-  Checkpoint removeSegments(Checkpoint base, long logOffset, byte[] encodedKeys)
+  Checkpoint removeSegments(Checkpoint base, long logOffset, ByteReader encodedKeys)
       throws IOException {
     List<Checkpoint.Boundary> retained =
         base.boundaries().stream()
@@ -164,7 +165,7 @@ final class SegmentFile implements Closeable {
     if (checkpoint.getEnd().stateOffset() > file.getLength()) {
       throw new MalformedDataException("the state file ends before " + checkpoint.getEnd());
     }
-    byte[] encodedKeys = body.readField();
+    ByteReader encodedKeys = body.readSlice(body.readSize());
     List<Checkpoint.Boundary> intact =
         verifier.listIntactBoundaries(checkpoint.boundaries(), /* includeUnversioned= */ true);
     if (intact.size() < checkpoint.boundaries().size()) {
@@ -176,11 +177,12 @@ final class SegmentFile implements Closeable {
         KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount()));
   }
 
-  private void saveCheckpoint(Checkpoint checkpoint, byte[] encodedKeys) throws IOException {
-    ByteWriter output = new ByteWriter();
+  private void saveCheckpoint(Checkpoint checkpoint, ByteReader encodedKeys) throws IOException {
+    ByteWriter output = checkpointBuffer;
+    output.clear();
     int frameOffset = Frames.startFrame(output);
     checkpoint.writeTo(output);
-    output.writeField(encodedKeys, 0, encodedKeys.length);
+    output.writeField(encodedKeys.getArray(), encodedKeys.getOffset(), encodedKeys.getRemaining());
     Frames.finishFrame(output, frameOffset);
     storage.replaceFile(CHECKPOINT_FILE_NAME, output.toByteArray());
   }

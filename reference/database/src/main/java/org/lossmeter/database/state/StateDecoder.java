@@ -16,7 +16,7 @@ public final class StateDecoder {
   private final ByteSlices keys;
   private @Nullable CounterDictionary dictionary;
 
-  /** {@code encodedKeys} is the result of {@link StateStore#encodeKeys}. */
+  /** {@code encodedKeys} is the result of {@link StateStore#viewKeys}. */
   public StateDecoder(ByteReader encodedKeys) {
     this(new ByteSlices());
     ByteReader input = encodedKeys.duplicate();

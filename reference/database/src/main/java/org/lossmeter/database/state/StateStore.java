@@ -27,7 +27,7 @@ public final class StateStore implements Closeable {
   public static final int DEFAULT_MEMTABLE_BYTES = 16 << 20;
 
   /** With the batch that reaches it, a segment's dictionary codes still fit 17 bits. */
-  public static final int MAX_MEMTABLE_ROWS = (1 << 17) - 4096;
+  private static final int SMALL_SEGMENT_ROWS = (1 << 17) - 4096;
 
   /** A block ends with the first value that makes it this large before encoding. */
   public static final int BLOCK_BYTES = 32 << 10;
@@ -76,6 +76,14 @@ public final class StateStore implements Closeable {
     this.applied = checkpoint.getEnd().position();
   }
 
+  /**
+   * Returns the row count at which a memtable is full, unless its size limit comes first. Each
+   * segment rewrites the checkpoint, whose size follows {@code keyCount}.
+   */
+  public static long computeMaxMemtableRows(long keyCount) {
+    return Math.max(SMALL_SEGMENT_ROWS, keyCount);
+  }
+
   public LogPosition getApplied() {
     return applied;
   }
@@ -114,7 +122,7 @@ public final class StateStore implements Closeable {
     if (applied.offset() <= position.offset()) {
       return;
     }
-    byte[] encodedKeys = keys.encodeKeys();
+    ByteReader encodedKeys = keys.viewKeys();
     if (checkpoint.getEnd().position().offset() > position.offset()) {
       checkpoint = segments.removeSegments(checkpoint, position.offset(), encodedKeys);
     }
@@ -145,10 +153,10 @@ public final class StateStore implements Closeable {
     return keys;
   }
 
-  private void resetToCheckpoint(byte[] encodedKeys) {
+  private void resetToCheckpoint(ByteReader encodedKeys) {
     activeMemtable.clear();
     lengths = new ListLengths(checkpoint.index());
-    keys = KeyDictionary.decodeKeys(encodedKeys, checkpoint.getEnd().keyCount());
+    keys = keys.withKeys(encodedKeys, checkpoint.getEnd().keyCount());
     applied = checkpoint.getEnd().position();
   }
 
@@ -225,8 +233,8 @@ public final class StateStore implements Closeable {
     return boundaries.subList(index, boundaries.size());
   }
 
-  public byte[] encodeKeys() {
-    return keys.encodeKeys();
+  public ByteReader viewKeys() {
+    return keys.viewKeys();
   }
 
   /**
@@ -262,20 +270,20 @@ public final class StateStore implements Closeable {
 
   /** Starts a flush if one is due, and returns whether the active memtable accepts a batch. */
   private boolean ensureMemtableCapacity() {
-    if (activeMemtable.isFull() && !flushWorker.isBusy()) {
+    if (activeMemtable.isFull(keys.getKeyCount()) && !flushWorker.isBusy()) {
       Memtable fullMemtable = activeMemtable;
       activeMemtable = flushingMemtable;
       flushingMemtable = fullMemtable;
       Flush flush = new Flush();
       flushWorker.submitTask(flush::writeSegment, flush::installCheckpoint);
     }
-    return !activeMemtable.isFull();
+    return !activeMemtable.isFull(keys.getKeyCount());
   }
 
   /** Captures on the node's thread the mutable data that the background thread needs. */
   private final class Flush {
     private final LogHistory history = log.getHistory().withEnd(applied);
-    private final byte[] encodedKeys = keys.encodeKeys();
+    private final ByteReader encodedKeys = keys.viewKeys();
     private final int keyCount = keys.getKeyCount();
     private Checkpoint result = checkpoint;
 

@@ -22,7 +22,7 @@ public final class StoredSegments {
 
   private final StorageFile file;
   private final List<Checkpoint.Boundary> boundaries = new ArrayList<>();
-  private final byte[] encodedKeys;
+  private final ByteReader encodedKeys;
 
   /** Must be called on the node's thread. */
   public StoredSegments(StateStore state) {
@@ -34,7 +34,7 @@ public final class StoredSegments {
         minOffset = boundary.stateOffset() + GROUP_BYTES;
       }
     }
-    encodedKeys = state.encodeKeys();
+    encodedKeys = state.viewKeys();
   }
 
   public int getCount() {
@@ -43,7 +43,7 @@ public final class StoredSegments {
 
   public List<SegmentVersion> readVersions() throws IOException {
     List<SegmentVersion> versions = new ArrayList<>();
-    ByteReader keys = new ByteReader(encodedKeys);
+    ByteReader keys = encodedKeys.duplicate();
     for (int index = 0; index < getCount(); index++) {
       Checkpoint.Boundary start = boundaries.get(index);
       Checkpoint.Boundary end = boundaries.get(index + 1);
@@ -62,7 +62,7 @@ public final class StoredSegments {
   public long computeChecksum(int index) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(CHUNK_BYTES);
     Checkpoint.Boundary end = boundaries.get(index + 1);
-    CRC32C checksum = readKeys(new ByteReader(encodedKeys), end.keyCount());
+    CRC32C checksum = readKeys(encodedKeys.duplicate(), end.keyCount());
     long offset = boundaries.get(index).stateOffset();
     for (; offset < end.stateOffset(); offset += buffer.limit()) {
       buffer.clear().limit((int) Math.min(buffer.capacity(), end.stateOffset() - offset));

@@ -8,7 +8,11 @@ import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteSlices;
+import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.TestSlices;
 
 class KeyDictionaryTest {
@@ -28,10 +32,30 @@ class KeyDictionaryTest {
           .startsWith(names.stream().mapToInt(expectedIds::get).toArray());
 
       if (random.nextInt(4) == 0) {
-        dictionary = KeyDictionary.decodeKeys(dictionary.encodeKeys(), expectedIds.size());
+        dictionary = KeyDictionary.decodeKeys(dictionary.viewKeys(), expectedIds.size());
       }
       assertThat(dictionary.getKeyCount()).isEqualTo(expectedIds.size());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, 3", "abcd, 4", "abcd, 3", "abcd, 2", "a, 1", "acbd, 4", "'', 0"})
+  void shouldHaveExactlyTheReplacingKeys(String letters, int keyCount) {
+    KeyDictionary dictionary =
+        KeyDictionary.decodeKeys(encodeLetters("abc"), 3)
+            .withKeys(encodeLetters(letters), keyCount);
+
+    assertThat(dictionary.getKeyCount()).isEqualTo(keyCount);
+    for (byte letter = 'a'; letter <= 'd'; letter++) {
+      assertThat(dictionary.findKey(new byte[] {letter}, 0, 1))
+          .isEqualTo(letters.substring(0, keyCount).indexOf(letter));
+    }
+  }
+
+  private static ByteReader encodeLetters(String letters) {
+    ByteWriter keys = new ByteWriter();
+    letters.chars().forEach(letter -> keys.writeField(new byte[] {(byte) letter}, 0, 1));
+    return keys.asReader();
   }
 
   /** Most bytes are 0, so keys repeat and many differ only in length. */

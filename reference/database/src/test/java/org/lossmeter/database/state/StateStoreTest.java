@@ -284,7 +284,7 @@ class StateStoreTest {
   private List<String> exportRows() throws IOException {
     byte[] file = new byte[(int) state.getFile().getLength()];
     FrameReader.readFully(state.getFile(), ByteBuffer.wrap(file), 0);
-    StateDecoder decoder = new StateDecoder(new ByteReader(state.encodeKeys()));
+    StateDecoder decoder = new StateDecoder(state.viewKeys());
     List<String> rows = new ArrayList<>();
     for (ByteReader frames : List.of(new ByteReader(file), state.copyUnflushedRows().get())) {
       while (frames.hasRemaining()) {
