@@ -21,10 +21,11 @@ def read_json(file: Path) -> dict[str, Any]:
     return json.loads(file.read_text()) if file.exists() else {}
 
 
-def read_timeline(controller_log: Path) -> tuple[dict[str, float], Counter[str]]:
+def read_timeline(controller_logs: list[Path]) -> tuple[dict[str, float], Counter[str]]:
     """Returns the Unix time at which each phase began, and the seconds that each activity of the load took."""
-    lines = PROGRESS_LINE.findall(controller_log.read_text()) if controller_log.exists() else []
+    lines = [line for log in controller_logs for line in PROGRESS_LINE.findall(log.read_text())]
     entries = [(datetime.fromisoformat(time).timestamp(), phase, activity) for time, phase, activity in lines]
+    entries.sort(key=lambda entry: entry[0])
     seconds_by_activity: Counter[str] = Counter()
     for (start, phase, activity), (end, _, _) in pairwise(entries):
         if phase == "LOAD":
@@ -34,7 +35,7 @@ def read_timeline(controller_log: Path) -> tuple[dict[str, float], Counter[str]]
 
 def extract_attempt(directory: Path) -> dict[str, Any]:
     attempt, result, metrics = (read_json(directory / f"{name}.json") for name in ("attempt", "result", "metrics"))
-    phase_start_times, seconds_by_activity = read_timeline(directory / "logs/controller/output.log")
+    phase_start_times, seconds_by_activity = read_timeline(list(directory.glob("logs/**/controller/output.log")))
     rounds = result.get("rounds", []) + result.get("kept_rounds", [])
     return {
         "name": directory.name,
@@ -51,7 +52,7 @@ def extract_attempt(directory: Path) -> dict[str, Any]:
         "reason_details": result["reason_details"][:3],
         "round_verdicts": Counter(entry["verdict"] for entry in rounds),
         "inconclusive_rounds": [
-            {key: entry[key] for key in ("number", "reasons", "reason_details", "loss_bounds")}
+            {key: entry.get(key) for key in ("number", "reasons", "reason_details", "loss_bounds")}
             for entry in rounds
             if entry["verdict"] not in CONCLUSIVE_VERDICTS
         ],
