@@ -53,9 +53,10 @@ class SchemaTest {
 
   @Test
   void acceptsEveryExampleOfTheManual() throws IOException {
-    try (Stream<Path> pages =
-        Stream.concat(Files.list(ROOT.resolve("docs")), Stream.of(ROOT.resolve("README.md")))) {
-      assertThat(pages.filter(page -> page.toString().endsWith(".md")))
+    try (Stream<Path> files = Files.list(ROOT.resolve("docs"))) {
+      assertThat(
+              Stream.concat(files, Stream.of(ROOT.resolve("README.md")))
+                  .filter(page -> page.toString().endsWith(".md")))
           .isNotEmpty()
           .allSatisfy(
               page ->

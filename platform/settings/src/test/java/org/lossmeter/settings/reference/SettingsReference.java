@@ -37,7 +37,7 @@ record SettingsReference(JsonNode sections) {
    * Returns the words of a {@code choice}, {@code number_choice}, {@code label} or {@code enum}.
    */
   static List<String> listChoices(String type) {
-    List<String> words = List.of(type.split(" "));
+    List<String> words = List.of(type.split(" ", -1));
     if (!words.get(0).equals("enum")) {
       return words.subList(1, words.size());
     }

@@ -105,7 +105,7 @@ class SettingsReferenceTest {
   }
 
   private static void assertReaderHasType(String name, String type) {
-    String[] words = type.split(" ");
+    String[] words = type.split(" ", -1);
     if (words.length == 3 && words[0].matches("integer|decimal|duration")) {
       String excessiveValue = words[0].equals("duration") ? "9999h" : "99999999999";
       String maximum =

@@ -59,7 +59,7 @@ final class TableGenerator {
     if (type.isArray()) {
       return type.valueStream().map(TableGenerator::describeType).collect(Collectors.joining(", "));
     }
-    String[] words = type.asText().split(" ");
+    String[] words = type.asText().split(" ", -1);
     return switch (words[0]) {
       case "boolean" -> "boolean";
       case "endpoint" -> "`host:port`";

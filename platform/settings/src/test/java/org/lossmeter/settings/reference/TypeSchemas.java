@@ -33,7 +33,7 @@ final class TypeSchemas {
   }
 
   ObjectNode convertType(String type) {
-    String[] words = type.split(" ");
+    String[] words = type.split(" ", -1);
     String argument = type.substring(words[0].length()).strip();
     return switch (words[0]) {
       case "any" -> createObject();
