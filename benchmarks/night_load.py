@@ -72,7 +72,6 @@ def build_settings(options):
         "load": {
             "clients": options.clients,
             "client_skew": options.client_skew,
-            "workers": 2,
             "rate": options.rate,
             "duration": f"{options.seconds}s",
         },

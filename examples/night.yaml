@@ -5,7 +5,7 @@
 faults: all
 repeats: 25
 settings:
-  load: {clients: 400, workers: 2, rate: 60_000}
+  load: {clients: 400, rate: 60_000}
 
 profiles:
   safe-semi-sync:

@@ -139,7 +139,9 @@ load:
   load.workers:
     type: integer 1 1000
     default: one per 30,000 writes/s, from 2 to 8
-    meaning: Processes that run the clients
+    meaning: >-
+      Processes that run the clients. A trial of the built-in database with at least 10 million writes, at up to 60,000 writes/s and
+      1 KiB each, defaults to one, unless it has sites, an application or a step that tells workers apart, as `split-brain` does
   load.duration:
     type: duration 100ms 168h
     default: "`20s`"

@@ -128,7 +128,9 @@ public final class TrialReader {
     faultReader.checkOffsets(settings);
     section.findValue("fault.count").ifPresent(count -> FaultReader.checkCount(settings, count));
     new StepValidator(settings, faultReader.getSourcedSteps()).checkSteps();
-    return settings;
+    return section.findValue("load.workers").isEmpty() && SingleWorker.isSufficient(settings)
+        ? settings.withLoad(load.withWorkers(1))
+        : settings;
   }
 
   private static DatabaseSettings readDatabase(Section section) {
