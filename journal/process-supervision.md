@@ -21,7 +21,13 @@ last two were added in `ee1f570`. `OrphanTest` builds that case with a stopped, 
 
 A registration is a file named by boot ID, PID and start time in ticks, so neither a reused PID nor
 a clock step misdirects a kill. Descendants are registered at each status poll and before each
-signal. One that forks and is orphaned between two polls is missed.
+signal.
+
+A process that was orphaned between two polls used to be missed, so a signal step left it running. A server's processes now inherit
+a random soft `RLIMIT_LOCKS`, which Linux does not enforce, and each signal and exit looks for that value among the children of the agent's
+ancestors. A session or an environment variable would not identify a daemon: `pg_ctl` and `redis-server --daemonize` call `setsid`, and both
+servers overwrite their environment with a title. A subreaper would have to be the server itself, and PostgreSQL treats an unknown child's
+failure as a crash. Hooks get no tag, because they may start servers on purpose. If the agent dies first, the watchdog still misses such a process.
 
 Reasoned and not built: cgroups and PID namespaces cover every case but need privileges that many
 containers lack; killing a process group misses children that call `setsid`.

@@ -20,10 +20,11 @@ public final class MachineRequirements {
   public static void checkPrograms() {
     try {
       Commands.runCommand(
-          List.of("setsid", "setpriv", "--pdeathsig", "KILL", "sh", "-c", ":"), Map.of());
+          List.of("setsid", "prlimit", "setpriv", "--pdeathsig", "KILL", "sh", "-c", ":"),
+          Map.of());
     } catch (IOException e) {
       throw new UsageException(
-          "running trials requires Linux with setsid and setpriv from util-linux 2.33 or later on"
+          "running trials requires Linux with setsid, prlimit and setpriv from util-linux 2.33 or later on"
               + " PATH: "
               + e.getMessage(),
           e);

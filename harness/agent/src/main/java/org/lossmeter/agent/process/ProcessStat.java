@@ -47,7 +47,7 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
     return Arrays.stream(threads).map(File::toPath).toList();
   }
 
-  /** Requires {@link #HAS_CHILD_LISTS}. The parent is compared because a PID can be reused. */
+  /** Empty without {@link #HAS_CHILD_LISTS}. The parent is compared because a PID can be reused. */
   static List<ProcessHandle> listChildren(ProcessHandle parent) {
     return listThreadDirectories(parent).stream()
         .flatMap(thread -> readFile(thread.resolve("children")).stream())

@@ -3,6 +3,7 @@ package org.lossmeter.agent.process;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Libc;
 import org.lossmeter.process.ProcessGroups;
@@ -22,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A child process and its descendants. The root does not outlive the agent, and the descendants
- * that {@link #listHandles} has seen do not outlive the root. Thread-safe.
+ * A child process and its descendants, including those whose parent has exited. The root does not
+ * outlive the agent, and the descendants do not outlive the root. Thread-safe.
  */
 final class ProcessTree {
   /**
@@ -40,12 +42,15 @@ final class ProcessTree {
 
   private final Process root;
   private final boolean hasDescendants;
+  private final @Nullable TreeTag tag;
   private final OrphanWatchdog watchdog;
   private final Set<ProcessHandle> members = new LinkedHashSet<>();
   private final CompletableFuture<Void> exit;
 
-  private ProcessTree(Process root, boolean hasDescendants, OrphanWatchdog watchdog) {
+  private ProcessTree(
+      Process root, boolean hasDescendants, @Nullable TreeTag tag, OrphanWatchdog watchdog) {
     this.root = root;
+    this.tag = tag;
     this.hasDescendants = hasDescendants;
     this.watchdog = watchdog;
     addMember(root.toHandle());
@@ -59,22 +64,30 @@ final class ProcessTree {
    */
   static ProcessTree startTree(
       ProcessBuilder builder, boolean hasDescendants, OrphanWatchdog watchdog) throws IOException {
-    return startCommand(KILL_WITH_PARENT, builder, hasDescendants, watchdog);
+    TreeTag tag = hasDescendants ? TreeTag.createTag().orElse(null) : null;
+    List<String> prefix = new ArrayList<>(tag == null ? List.of() : tag.buildPrefix());
+    prefix.addAll(KILL_WITH_PARENT);
+    return new ProcessTree(startCommand(prefix, builder), hasDescendants, tag, watchdog);
   }
 
-  /** Like {@link #startTree}, for a command whose descendants nobody samples. */
+  /**
+   * Like {@link #startTree}, for a hook. Nobody samples its descendants, and a daemon that it
+   * starts may outlive it.
+   */
   static ProcessTree startGroup(ProcessBuilder builder, OrphanWatchdog watchdog)
       throws IOException {
-    return startCommand(
-        ProcessGroups.KILL_GROUP_WITH_PARENT, builder, /* hasDescendants= */ true, watchdog);
+    return new ProcessTree(
+        startCommand(ProcessGroups.KILL_GROUP_WITH_PARENT, builder),
+        /* hasDescendants= */ true,
+        /* tag= */ null,
+        watchdog);
   }
 
-  private static ProcessTree startCommand(
-      List<String> prefix, ProcessBuilder builder, boolean hasDescendants, OrphanWatchdog watchdog)
+  private static Process startCommand(List<String> prefix, ProcessBuilder builder)
       throws IOException {
     builder.command(Stream.concat(prefix.stream(), builder.command().stream()).toList());
     try {
-      return new ProcessTree(PARENT_THREAD.submit(builder::start).get(), hasDescendants, watchdog);
+      return PARENT_THREAD.submit(builder::start).get();
     } catch (ExecutionException | InterruptedException e) {
       throw new IOException("cannot start a process: " + e.getMessage(), e);
     }
@@ -89,12 +102,19 @@ final class ProcessTree {
     if (hasDescendants && root.isAlive()) {
       root.descendants().forEach(this::addMember);
     }
+    if (tag != null) {
+      for (ProcessHandle orphan : tag.listOrphans()) {
+        addMember(orphan);
+        addDescendants(orphan);
+      }
+    }
     return members.stream().filter(ProcessHandle::isAlive).toList();
   }
 
   /**
    * Like {@link #listHandles}, without a scan of all the machine's processes. It may miss a new
-   * member while another one exits, so it suits periodic samples but not signals.
+   * member while another one exits, or whose parent has exited, so it suits periodic samples but
+   * not signals.
    */
   synchronized List<ProcessHandle> sampleHandles() {
     if (!ProcessStat.HAS_CHILD_LISTS) {

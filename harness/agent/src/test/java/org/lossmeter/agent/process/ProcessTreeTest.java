@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.Signal;
 
 class ProcessTreeTest {
@@ -23,31 +22,51 @@ class ProcessTreeTest {
 
   @TempDir Path directory;
 
-  /** The subshell has exited before the root prints the PID of the subshell's child. */
-  @Test
-  void signalReachesAProcessWhoseParentHasExited() throws IOException {
-    String script = "echo $(sleep 60 >/dev/null 2>&1 & echo $!); exec sleep 60";
+  @ParameterizedTest
+  @ValueSource(strings = {"sleep 60", "setsid env -i sleep 60"})
+  void signalReachesAProcessWhoseParentHasExited(String command) throws IOException {
     try (OrphanWatchdog watchdog = new OrphanWatchdog(directory)) {
-      ProcessTree tree =
-          ProcessTree.startTree(
-              new ProcessBuilder("sh", "-c", script), /* hasDescendants= */ true, watchdog);
-      ProcessHandle orphan =
-          ProcessHandle.of(Long.parseLong(tree.getRoot().inputReader(UTF_8).readLine()))
-              .orElseThrow();
+      ProcessTree tree = startWithOrphan(command, watchdog);
+      ProcessTree otherTree = startWithOrphan(command, watchdog);
       try {
-        List<ProcessHandle> recipients = tree.listRecipients(Signal.KILL);
+        ProcessHandle orphan = readOrphan(tree);
+        readOrphan(otherTree);
 
-        assertThat(recipients).contains(tree.getRoot().toHandle());
-        KnownIssue.expectFailure(
-            "signal-misses-orphan",
-            "could not find the following element",
-            () -> assertThat(recipients).contains(orphan));
+        assertThat(tree.listRecipients(Signal.KILL))
+            .containsExactly(tree.getRoot().toHandle(), orphan);
       } finally {
-        orphan.destroyForcibly();
-        tree.killTree();
-        tree.awaitExit().join();
+        for (ProcessTree started : List.of(tree, otherTree)) {
+          started.killTree();
+          started.awaitExit().join();
+        }
       }
     }
+  }
+
+  @Test
+  void processWhoseParentHasExitedEndsWithTheRoot() throws IOException {
+    try (OrphanWatchdog watchdog = new OrphanWatchdog(directory)) {
+      ProcessTree tree = startWithOrphan("setsid env -i sleep 60", watchdog);
+      ProcessHandle orphan = readOrphan(tree);
+
+      tree.getRoot().destroyForcibly();
+      tree.awaitExit().join();
+
+      assertThat(ProcessStat.readThreads(orphan)).allMatch(ProcessStat::hasExited);
+    }
+  }
+
+  /** The subshell has exited before the root prints the PID of the subshell's child. */
+  private static ProcessTree startWithOrphan(String command, OrphanWatchdog watchdog)
+      throws IOException {
+    String script = "echo $(" + command + " >/dev/null 2>&1 & echo $!); exec sleep 60";
+    return ProcessTree.startTree(
+        new ProcessBuilder("sh", "-c", script), /* hasDescendants= */ true, watchdog);
+  }
+
+  private static ProcessHandle readOrphan(ProcessTree tree) throws IOException {
+    return ProcessHandle.of(Long.parseLong(tree.getRoot().inputReader(UTF_8).readLine()))
+        .orElseThrow();
   }
 
   /** A failover tool's daemon runs below timeout(1), which leads a process group. */
