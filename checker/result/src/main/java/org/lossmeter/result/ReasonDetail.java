@@ -26,7 +26,7 @@ public enum ReasonDetail {
       Reason.FAULT_INTERRUPTED,
       "the harness delayed step '%s' by %,d ms, past a promotion or the end of an effect"),
   POWER_CUT_SKEWED(
-      Reason.FAULT_INTERRUPTED, "step '%s' cut the power of %s %,d ms after its first effect"),
+      Reason.FAULT_INTERRUPTED, "step '%s' cut the power of its machines up to %,d ms apart"),
   ROUNDS_UNFINISHED(Reason.FAULT_INTERRUPTED, "%,d of %,d rounds ran%s"),
 
   NO_PROMOTION(Reason.NO_FAILOVER, "no fault caused a promotion"),

@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.WipeMode;
@@ -73,6 +75,19 @@ class DiskFaultTest extends AgentFixture {
     applyFault("cut", POWER_CUT);
     assertThat(supply.hasPower(1)).isTrue();
     assertThat(getProcess().unplannedCounts().values()).containsOnly(0L);
+  }
+
+  @Test
+  void scheduledCutWaitsForItsTimeAndReportsWhenItTookEffect() throws IOException {
+    long cutNanos = api.readPowerClock(ATTEMPT_ID).join().nanos() + 300_000_000;
+    BoundStep part = new BoundStep("part", STOP, List.of(APPENDER), List.of());
+
+    api.applyFault(ATTEMPT_ID, part.withPowerRemoval(Map.of(APPENDER, cutNanos))).join();
+
+    PowerClock clock = api.readPowerClock(ATTEMPT_ID).join();
+    assertThat(clock.lastCutNanos()).isBetween(cutNanos, clock.nanos());
+    assertThat(new PowerSupply(log.getParent().getParent()).hasPower(1)).isFalse();
+    assertThat(readState(getProcess().pid())).isEqualTo('T');
   }
 
   @Test
@@ -176,7 +191,8 @@ class DiskFaultTest extends AgentFixture {
 
   private void removePower(String id) {
     api.applyFault(
-            ATTEMPT_ID, new BoundStep(id, STOP, List.of(APPENDER), List.of()).withPowerRemoval())
+            ATTEMPT_ID,
+            new BoundStep(id, STOP, List.of(APPENDER), List.of()).withPowerRemoval(Map.of()))
         .join();
   }
 

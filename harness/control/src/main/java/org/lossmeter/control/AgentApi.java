@@ -176,6 +176,8 @@ public interface AgentApi {
   /** Reads the clock with which this machine's processes stamp their events. */
   CompletableFuture<Uptime> readUptime();
 
+  CompletableFuture<PowerClock> readPowerClock(String attemptId);
+
   /**
    * Reads a database node's state and log into a file of {@link FileArea#ROWS}, and returns its
    * name.

@@ -2,6 +2,7 @@ package org.lossmeter.control;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
@@ -16,6 +17,8 @@ import org.lossmeter.settings.Role;
  *     reported or an earlier step has assigned
  * @param removesPower whether this SIGSTOP is the instant of a power cut, which also ends the
  *     targets' syncs and traffic
+ * @param cutNanosByTarget that instant on the {@link PowerClock} of each target's machine; empty
+ *     for a cut on arrival
  */
 public record BoundStep(
     String id,
@@ -24,21 +27,24 @@ public record BoundStep(
     List<String> peers,
     @Nullable PromotionCondition durationStart,
     long highestTerm,
-    boolean removesPower) {
+    boolean removesPower,
+    Map<String, Long> cutNanosByTarget) {
   public BoundStep(String id, FaultStep step, List<String> targets, List<String> peers) {
-    this(id, step, targets, peers, null, 0, false);
+    this(id, step, targets, peers, null, 0, false, Map.of());
   }
 
   public BoundStep withDurationStart(PromotionCondition promotion) {
-    return new BoundStep(id, step, targets, peers, promotion, highestTerm, removesPower);
+    return new BoundStep(
+        id, step, targets, peers, promotion, highestTerm, removesPower, cutNanosByTarget);
   }
 
   public BoundStep withHighestTerm(long term) {
-    return new BoundStep(id, step, targets, peers, durationStart, term, removesPower);
+    return new BoundStep(
+        id, step, targets, peers, durationStart, term, removesPower, cutNanosByTarget);
   }
 
-  public BoundStep withPowerRemoval() {
-    return new BoundStep(id, step, targets, peers, durationStart, highestTerm, true);
+  public BoundStep withPowerRemoval(Map<String, Long> cutNanos) {
+    return new BoundStep(id, step, targets, peers, durationStart, highestTerm, true, cutNanos);
   }
 
   /**

@@ -30,15 +30,6 @@ public final class EventKinds {
   /** Details: discarded_bytes, torn_writes and the intervals that docs/disks.md lists. */
   public static final String POWER_CUT = "power_cut";
 
-  /** The wall-clock time of a {@link #POWER_CUT}'s flag, which the targets of one machine share. */
-  public static final String CUT_AT = "cut_at";
-
-  /** The time from the request to the packet filter until a {@link #POWER_CUT}'s flag. */
-  public static final String PACKET_DROP_LEAD_MICROS = "packet_drop_lead_micros";
-
-  /** The time from the flag until its {@link #POWER_CUT} event. */
-  public static final String CUT_AGE_MILLIS = "cut_age_millis";
-
   /** Details: planned, exit_code. */
   public static final String PROCESS_EXIT = "process_exit";
 

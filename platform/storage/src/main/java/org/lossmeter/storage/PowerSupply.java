@@ -9,12 +9,16 @@ import java.util.function.Predicate;
 
 /**
  * The power of one attempt's database nodes on one machine. It is one word of shared memory with a
- * bit for each node, so a single store cuts any set of nodes. Thread-safe.
+ * bit for each node, so a single store cuts any set of nodes. A scheduled cut takes effect at its
+ * time, even if no thread runs then. Thread-safe.
  */
 public final class PowerSupply {
   public static final String DIRECTORY_NAME = "power-supply";
 
   private static final int UNPOWERED_NODES = 0;
+  private static final int SCHEDULED_NODES = 1;
+  private static final int CUT_NANOS = 2;
+  private static final int VALUE_COUNT = 3;
 
   private final MappedLongs state;
 
@@ -22,11 +26,17 @@ public final class PowerSupply {
   public PowerSupply(Path directory) throws IOException {
     state =
         new MappedLongs(
-            Files.createDirectories(directory.resolve(DIRECTORY_NAME)).resolve("state"), 1);
+            Files.createDirectories(directory.resolve(DIRECTORY_NAME)).resolve("state"),
+            VALUE_COUNT);
   }
 
   public boolean hasPower(int nodeNumber) {
-    return (state.getValue(UNPOWERED_NODES) & computeMask(nodeNumber)) == 0;
+    long mask = computeMask(nodeNumber);
+    // setPower ends a schedule after it has stored its result, so the schedule is read first.
+    boolean cutIsDue =
+        (state.getValue(SCHEDULED_NODES) & mask) != 0
+            && System.nanoTime() - state.getValue(CUT_NANOS) >= 0;
+    return !cutIsDue && (state.getValue(UNPOWERED_NODES) & mask) == 0;
   }
 
   /** Returns whether a process has power, by its name. Only the given nodes can lose it. */
@@ -37,13 +47,29 @@ public final class PowerSupply {
     };
   }
 
+  /**
+   * Cuts the nodes at {@code cutNanos}, a value of {@link System#nanoTime}, which all processes of
+   * a Linux machine share. {@link #setPower} must end one schedule before the next.
+   */
+  public synchronized void scheduleCut(Collection<Integer> nodeNumbers, long cutNanos) {
+    state.setValue(CUT_NANOS, cutNanos);
+    state.setValue(SCHEDULED_NODES, computeMask(nodeNumbers));
+  }
+
+  /** Takes effect at once, and ends the nodes' schedule. */
   public synchronized void setPower(Collection<Integer> nodeNumbers, boolean powered) {
+    long mask = computeMask(nodeNumbers);
+    long unpowered = state.getValue(UNPOWERED_NODES);
+    state.setValue(UNPOWERED_NODES, powered ? unpowered & ~mask : unpowered | mask);
+    state.setValue(SCHEDULED_NODES, state.getValue(SCHEDULED_NODES) & ~mask);
+  }
+
+  private static long computeMask(Collection<Integer> nodeNumbers) {
     long mask = 0;
     for (int nodeNumber : nodeNumbers) {
       mask |= computeMask(nodeNumber);
     }
-    long unpowered = state.getValue(UNPOWERED_NODES);
-    state.setValue(UNPOWERED_NODES, powered ? unpowered & ~mask : unpowered | mask);
+    return mask;
   }
 
   private static long computeMask(int nodeNumber) {

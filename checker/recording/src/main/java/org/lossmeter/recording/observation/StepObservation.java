@@ -1,5 +1,6 @@
 package org.lossmeter.recording.observation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import org.lossmeter.common.fact.ActionProperties;
  * @param endMillis when the step's effect had ended; null if that was not observed
  * @param detail the error of a failed step, or else a remark that may be empty
  * @param failure why the step was not confirmed; null if it was, or is still running
+ * @param cutSkew null unless the step cut the power of several machines
  */
 public record StepObservation(
     String name,
@@ -27,7 +29,8 @@ public record StepObservation(
     String detail,
     List<StepEffect> effects,
     ActionProperties properties,
-    @Nullable Failure failure) {
+    @Nullable Failure failure,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CutSkew cutSkew) {
   /** What the controller observed instead of a step's confirmation. */
   public enum Failure {
     /** An agent answered neither the step nor a request for its uptime in time. */
@@ -75,7 +78,7 @@ public record StepObservation(
     Objects.requireNonNull(properties, "properties");
   }
 
-  /** Creates a step without a {@link Failure}. */
+  /** Creates a step without a {@link Failure} or a {@link CutSkew}. */
   public StepObservation(
       String name,
       String action,
@@ -98,6 +101,7 @@ public record StepObservation(
         detail,
         effects,
         properties,
+        null,
         null);
   }
 

@@ -49,7 +49,7 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
           new StepTimingRules(observed, rounds.observations.roles(), rounds.history);
       timing.checkSteps(first, reasons);
       timing.checkImmediateRestart(rounds.recording.trial().settings(), reasons);
-      observed.steps().forEach(step -> rounds.powerCuts.checkStep(step, reasons));
+      observed.steps().forEach(step -> PowerCutRule.checkStep(step, reasons));
       checkAgentPauses(first.startMillis(), reasons);
       load.checkAcks(first);
       ApplicationRules.checkRound(this, first, reasons);

@@ -68,7 +68,6 @@ public final class Rounds {
   final List<Read> reads = new ArrayList<>();
   final Disappearances disappearances;
   final List<Event> agentPauses;
-  final PowerCutRule powerCuts;
   final Timeline<Event> loadReports;
 
   /** The events in which the acks of an unidentified node started or stopped. */
@@ -90,7 +89,6 @@ public final class Rounds {
     markers = recording.indexMarkers();
     loadReports = RoundLoad.indexReports(recording.events());
     unknownAckEvents = UnobservedPrimaries.indexUnknownAckEvents(recording.events());
-    powerCuts = new PowerCutRule(recording.events());
     agentPauses =
         recording.events().stream()
             .filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED))

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -31,6 +30,7 @@ import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.ProbeReply;
+import org.lossmeter.recording.observation.CutSkew;
 import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
@@ -514,87 +514,35 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
+  /** After 80 ms, a replica has completed an fsync that the preset delays by 50 ms. */
   @ParameterizedTest
   @CsvSource({
-    "6000, 6100, false",
-    "6000, 6101, true",
-    "6000, 6900, true",
-    "6900, 6000, true",
-    "6800, 6810, false",
-    "5950, 6300, true"
+    "0, 0, false",
+    "5000, 900000, false",
+    "40000, 5000, false",
+    "5001, 5001, true",
+    "80000, 80000, true"
   })
-  void machinesMustLosePowerTogether(long primaryMillis, long replicaMillis, boolean expected) {
-    cutPowerOfTwoNodes();
-    addPowerCutEvent(OLD, primaryMillis, "first machine");
-    addPowerCutEvent(OTHER, replicaMillis, "second machine");
-
-    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"100000, false", "101000, true"})
-  void flagMustFollowTheDropOfPackets(String leadMicros, boolean expected) {
-    cutPowerOfTwoNodes();
-    Map<String, String> details =
-        Map.of(EventKinds.CUT_AGE_MILLIS, "70", EventKinds.PACKET_DROP_LEAD_MICROS, leadMicros);
-    events.add(new Event("agent", EventKinds.POWER_CUT, OTHER, details).withMillis(6_300));
-
-    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
-  }
-
-  @Test
-  void oneFlagHasNoSkew() {
-    cutPowerOfTwoNodes();
-    addPowerCutEvent(OLD, 6_000, "first machine");
-    addPowerCutEvent(OTHER, 6_300, "first machine");
-
-    assertThat(findReasons()).doesNotContainKey(Reason.FAULT_INTERRUPTED);
-  }
-
-  @Test
-  void cutsOfOtherStepsAreNoSkew() {
-    cutPowerOfTwoNodes();
-    addPowerCutEvent(OTHER, 5_900, "earlier step");
-    addPowerCutEvent(OLD, 6_010, "first machine");
-    addPowerCutEvent(OTHER, 6_020, "second machine");
-    addPowerCutEvent(NEW, 6_500, "other target");
-    addPowerCutEvent(OLD, 7_100, "later step");
-
-    assertThat(findReasons()).doesNotContainKey(Reason.FAULT_INTERRUPTED);
-  }
-
-  /** The replica has time to complete an fsync that the preset delays by 50 ms. */
-  @Test
-  void skewBelowTheLimitIsNoEvidenceOfZeroLoss() {
-    cutPowerOfTwoNodes();
-    addPowerCutEvent(OLD, 6_000, "first machine");
-    addPowerCutEvent(OTHER, 6_080, "second machine");
-    Map<Reason, String> reasons = findReasons();
-
-    KnownIssue.expectFailure(
-        "power-cut-skew",
-        "to contain key",
-        () -> assertThat(reasons).containsKey(Reason.FAULT_INTERRUPTED));
-  }
-
-  private void cutPowerOfTwoNodes() {
+  void machinesMustLosePowerTogether(long boundMicros, long wallClockMicros, boolean expected) {
+    StepObservation cut =
+        createStep("fault", "power-cut", 6_000, List.of(), StepEffect.ofProcess(OLD, 1));
     steps.set(
         0,
-        ObservationFactory.createStep(
-            "fault",
-            "power-cut",
-            List.of(OLD, OTHER),
-            List.of(),
-            6_000,
-            7_000L,
-            StepObservation.Status.APPLIED,
-            "",
-            List.of(StepEffect.ofProcess(OLD, 1), StepEffect.ofProcess(OTHER, 1))));
-  }
+        new StepObservation(
+            cut.name(),
+            cut.action(),
+            cut.targets(),
+            cut.peers(),
+            cut.startMillis(),
+            cut.endMillis(),
+            cut.status(),
+            cut.detail(),
+            cut.effects(),
+            cut.properties(),
+            null,
+            new CutSkew(boundMicros, wallClockMicros)));
 
-  private void addPowerCutEvent(String node, long flagMillis, String cutAt) {
-    Map<String, String> details = Map.of(EventKinds.CUT_AT, cutAt, EventKinds.CUT_AGE_MILLIS, "70");
-    events.add(new Event("agent", EventKinds.POWER_CUT, node, details).withMillis(flagMillis + 70));
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
   @ParameterizedTest

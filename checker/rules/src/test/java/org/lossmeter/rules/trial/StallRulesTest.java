@@ -130,7 +130,8 @@ class StallRulesTest {
             List.of(),
             new ActionProperties(
                 ActionProperties.Impact.EXIT, ActionProperties.Evidence.PROCESSES, external),
-            failure);
+            failure,
+            null);
     return RoundObservation.NONE
         .withSteps(List.of(step))
         .withEffectsEndMillis(22_000L)

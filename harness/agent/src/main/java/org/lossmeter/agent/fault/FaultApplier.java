@@ -22,6 +22,7 @@ import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.common.Polling;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.control.PromotionCondition;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.process.BlockingTasks;
@@ -115,6 +116,10 @@ public final class FaultApplier {
             .map(step -> step::revertEffects));
   }
 
+  public PowerClock readPowerClock() {
+    return powerCuts.readClock();
+  }
+
   public List<StepEffect> listEffects(String stepId) throws IOException {
     List<StepEffect> counts = new ArrayList<>();
     for (AppliedStep step : appliedSteps) {
@@ -153,7 +158,13 @@ public final class FaultApplier {
 
     /** If the cut is cancelled, the power returns before the targets continue. */
     private void removePower() throws IOException {
-      PowerCuts.Cut cut = new PowerCuts.Cut();
+      PowerCuts.Cut cut =
+          new PowerCuts.Cut(
+              targets.stream()
+                  .map(target -> bound.cutNanosByTarget().get(target.getName()))
+                  .filter(Objects::nonNull)
+                  .findFirst()
+                  .orElse(null));
       Effect stop;
       try {
         stop =

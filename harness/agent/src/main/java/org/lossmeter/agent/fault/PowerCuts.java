@@ -14,14 +14,18 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.Incarnation;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Libc;
+import org.lossmeter.process.Uptime;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -38,20 +42,31 @@ import org.lossmeter.storage.StorageControl;
 public final class PowerCuts {
   /**
    * An fsync that completes between the drop of the packets and the flag can hide a loss, so the
-   * flag waits no longer for a slow packet filter. The wait spins, because a wake-up can be late.
+   * flag is scheduled for this time after the request to the packet filter.
    */
   private static final long MAX_DROP_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** Bounds the wait for a scheduled cut, whose time can stem from an earlier boot. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final String bootId = Uptime.readClock().bootId();
   private final NetworkBackend network;
   private final PowerSupply supply;
   private final Map<String, Integer> numbersByNode;
   private final Random random;
   private final Map<ManagedProcess, Cut> activeCuts = new HashMap<>();
+  private volatile long lastCutNanos;
 
   /** One instant, with the details for its targets' events. Compared by identity. */
   static final class Cut {
     private final Map<String, String> details = new TreeMap<>();
+    private final @Nullable Long scheduledNanos;
     private long flagNanos;
+
+    /** {@code scheduledNanos} is null for an immediate cut. */
+    Cut(@Nullable Long scheduledNanos) {
+      this.scheduledNanos = scheduledNanos;
+    }
   }
 
   /** Call it before the links start. {@code dataDirectory} contains those of the processes. */
@@ -72,6 +87,12 @@ public final class PowerCuts {
     network.setPowerCheck(supply.createPowerCheck(numbersByNode), dataDirectory);
   }
 
+  PowerClock readClock() {
+    Instant now = Instant.now();
+    return new PowerClock(
+        bootId, System.nanoTime(), ChronoUnit.NANOS.between(Instant.EPOCH, now), lastCutNanos);
+  }
+
   /**
    * Cuts the power of {@code targets}, and stops {@code running}, their incarnations. Everything
    * slow happens before the first packet is dropped.
@@ -80,6 +101,9 @@ public final class PowerCuts {
     List<String> nodes =
         listNodes(targets.stream().filter(target -> !activeCuts.containsKey(target)).toList());
     List<Integer> numbers = listNumbers(nodes);
+    targets.forEach(target -> activeCuts.put(target, cut));
+    Long scheduledFlagNanos =
+        cut.scheduledNanos == null ? null : scheduleFlag(numbers, cut.scheduledNanos);
     int[] processIds =
         running.stream()
             .flatMap(incarnation -> incarnation.sampleHandles().stream())
@@ -87,30 +111,44 @@ public final class PowerCuts {
             .toArray();
     Libc.loadLibrary();
 
+    while (scheduledFlagNanos != null && scheduledFlagNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(scheduledFlagNanos - System.nanoTime());
+    }
+    long latestFlagNanos =
+        scheduledFlagNanos != null
+            ? scheduledFlagNanos
+            : scheduleFlag(numbers, System.nanoTime() + MAX_DROP_LEAD_NANOS);
     long dropNanos = System.nanoTime();
     Optional<CompletableFuture<Void>> drop = network.dropPackets(nodes);
     boolean dropConfirmed = drop.isEmpty();
-    while (!dropConfirmed && System.nanoTime() - dropNanos < MAX_DROP_LEAD_NANOS) {
+    while (!dropConfirmed && latestFlagNanos - System.nanoTime() > 0) {
       dropConfirmed = drop.get().isDone();
     }
     supply.setPower(numbers, false);
-    long flagNanos = System.nanoTime();
+    long flagNanos = Math.min(latestFlagNanos, System.nanoTime());
     for (int processId : processIds) {
       Libc.kill(processId, Libc.SIGSTOP);
     }
     long stopNanos = System.nanoTime();
 
     Instant flagTime = Instant.now().minusNanos(System.nanoTime() - flagNanos);
-    targets.forEach(target -> activeCuts.put(target, cut));
     cut.flagNanos = flagNanos;
-    cut.details.put(EventKinds.CUT_AT, flagTime.truncatedTo(ChronoUnit.MICROS).toString());
+    lastCutNanos = flagNanos;
+    cut.details.put("cut_at", flagTime.truncatedTo(ChronoUnit.MICROS).toString());
     cut.details.put("stop_lag_micros", formatMicros(stopNanos - flagNanos));
     if (drop.isPresent()) {
       drop.get().join();
       long lagNanos = dropConfirmed ? 0 : System.nanoTime() - flagNanos;
-      cut.details.put(EventKinds.PACKET_DROP_LEAD_MICROS, formatMicros(flagNanos - dropNanos));
+      cut.details.put("packet_drop_lead_micros", formatMicros(Math.max(0, flagNanos - dropNanos)));
       cut.details.put("packet_drop_lag_micros", formatMicros(lagNanos));
     }
+  }
+
+  /** Returns when the flag takes effect, which is after {@code cutNanos} if this call is. */
+  private long scheduleFlag(List<Integer> numbers, long cutNanos) {
+    long flagNanos = Math.min(cutNanos, System.nanoTime() + MAX_WAIT_NANOS);
+    supply.scheduleCut(numbers, flagNanos);
+    return Math.max(flagNanos, System.nanoTime());
   }
 
   /** Ends {@code cut} for those of its targets that {@link #finishCut} has not reached. */
@@ -139,7 +177,7 @@ public final class PowerCuts {
         if (cut != null) {
           details.putAll(cut.details);
           details.put(
-              EventKinds.CUT_AGE_MILLIS,
+              "cut_age_millis",
               Long.toString(TimeUnit.NANOSECONDS.toMillis(eventNanos - cut.flagNanos)));
           restorePower(List.of(target));
         }

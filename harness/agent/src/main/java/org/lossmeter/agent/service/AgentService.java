@@ -41,6 +41,7 @@ import org.lossmeter.control.ClusterOwnership;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.control.RunClaim;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
@@ -395,6 +396,11 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Void> finishWorkers(String attemptId) {
     return runAsync(() -> getDeployment(attemptId).finishWorkers());
+  }
+
+  @Override
+  public CompletableFuture<PowerClock> readPowerClock(String attemptId) {
+    return callAsync(() -> getDeployment(attemptId).getFaults().readPowerClock());
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.lossmeter.controller.fault;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.load.BurstRun;
+import org.lossmeter.recording.observation.CutSkew;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
@@ -39,6 +41,7 @@ final class StepOperations implements StepDriver {
 
   private CompletableFuture<Void> burst = Futures.createCompleted();
   private String remark = "";
+  private @Nullable CutSkew cutSkew;
   private boolean agentFailed;
   private boolean lifted;
 
@@ -71,6 +74,10 @@ final class StepOperations implements StepDriver {
 
   BoundStep getBoundStep() {
     return bound;
+  }
+
+  @Nullable CutSkew getCutSkew() {
+    return cutSkew;
   }
 
   String getRemark() {
@@ -197,22 +204,14 @@ final class StepOperations implements StepDriver {
         .whenComplete((unused, failure) -> partFailed |= failure != null);
   }
 
-  /** Each machine has its own flag, which it clears between the request and its reply. */
   @Override
   public CompletableFuture<Void> removePower() {
-    BoundStep part =
-        bindPart(FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true))).withPowerRemoval();
-    int machineCount = context.agents().getHosts(part.targets()).size();
-    long startMillis = context.clock().getMillis();
-    return sendPart(part)
-        .thenRun(
-            () -> {
-              if (machineCount > 1) {
-                setRemark(
-                    "%s machines lost power within %sms"
-                        .formatted(machineCount, context.clock().getMillis() - startMillis + 1));
-              }
-            });
+    BoundStep part = bindPart(FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true)));
+    return context.agents().getHosts(part.targets()).size() > 1
+        ? new SynchronizedCut(context, part)
+            .removePower(this::sendPart)
+            .thenAccept(skew -> cutSkew = skew)
+        : sendPart(part.withPowerRemoval(Map.of()));
   }
 
   @Override

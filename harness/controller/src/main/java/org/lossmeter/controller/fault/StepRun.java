@@ -12,6 +12,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.LogKey;
+import org.lossmeter.recording.observation.CutSkew;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.FaultStep;
@@ -36,6 +37,7 @@ final class StepRun {
 
   private String detail = "the controller was replaced during the step";
   private StepObservation.@Nullable Failure failureKind;
+  private @Nullable CutSkew cutSkew;
   private long startMillis;
   private @Nullable Long endMillis;
   private List<StepEffect> knownEffects = List.of();
@@ -136,6 +138,7 @@ final class StepRun {
               setTargets(saved.targets(), saved.peers());
               status = saved.status();
               detail = saved.detail();
+              cutSkew = saved.cutSkew();
               failureKind =
                   isPending() && saved.failure() == null
                       ? StepObservation.Failure.CONTROLLER_REPLACED
@@ -165,6 +168,7 @@ final class StepRun {
   }
 
   private boolean recordOutcome(@Nullable Throwable failure) {
+    cutSkew = operations.getCutSkew();
     if (failure == null) {
       recordResult(StepObservation.Status.APPLIED, operations.getRemark());
     } else {
@@ -269,6 +273,7 @@ final class StepRun {
         detail,
         effects,
         step.describeAction(),
-        failureKind);
+        failureKind,
+        cutSkew);
   }
 }

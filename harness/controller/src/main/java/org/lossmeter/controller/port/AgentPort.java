@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
@@ -50,6 +51,8 @@ public interface AgentPort {
   CompletableFuture<Void> finishWorkers();
 
   CompletableFuture<Uptime> readUptime();
+
+  CompletableFuture<PowerClock> readPowerClock();
 
   /** Returns the events of the machine, with times that count from {@code origin}. */
   CompletableFuture<List<Event>> readEvents(Uptime origin);

@@ -12,6 +12,7 @@ import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.EventTransfer;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.process.Uptime;
@@ -116,6 +117,11 @@ final class RemoteAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> finishWorkers() {
     return agent.finishWorkers(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<PowerClock> readPowerClock() {
+    return agent.readPowerClock(attemptId);
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
@@ -86,6 +87,17 @@ final class FakeAgent implements AgentPort {
   /** Delays the arrival of each request for the uptime or the events. */
   long eventDelayMillis;
 
+  /** Delays the arrival of each request for the power clock, and of its reply. */
+  long clockRequestDelayMillis;
+
+  long clockReplyDelayMillis;
+  long wallClockOffsetMillis;
+  long cutRequestDelayMillis;
+  boolean powerClockReadable = true;
+
+  /** The simulator's time at which the latest power cut took effect. */
+  long cutNanos;
+
   boolean eventsReadable = true;
   @Nullable AttemptProgress progress;
   private final List<Event> events = new ArrayList<>();
@@ -136,11 +148,51 @@ final class FakeAgent implements AgentPort {
     if (bound.step().action() == droppedAction) {
       return new CompletableFuture<>();
     }
-    CompletableFuture<Void> applied = handleRequest(() -> recordStep(bound));
+    CompletableFuture<Void> applied =
+        awaitCut(bound).thenCompose(unused -> handleRequest(() -> recordStep(bound)));
     return stepReplyDelayMillis == 0
         ? applied
         : applied.thenCompose(
             unused -> simulator.awaitDelay(stepReplyDelayMillis * Simulator.MILLISECOND));
+  }
+
+  private CompletableFuture<Void> awaitCut(BoundStep bound) {
+    if (!bound.removesPower()) {
+      return Futures.createCompleted();
+    }
+    long nowNanos = simulator.getNowNanos();
+    cutNanos =
+        plan.processes().stream()
+            .map(ProcessPlan::name)
+            .filter(name -> !movedProcesses.contains(name))
+            .filter(bound.cutNanosByTarget()::containsKey)
+            .map(name -> bound.cutNanosByTarget().get(name) + bootMillis * Simulator.MILLISECOND)
+            .reduce(nowNanos + cutRequestDelayMillis * Simulator.MILLISECOND, Math::max);
+    return cutNanos == nowNanos
+        ? Futures.createCompleted()
+        : simulator.awaitDelay(cutNanos - nowNanos);
+  }
+
+  @Override
+  public CompletableFuture<PowerClock> readPowerClock() {
+    if (!powerClockReadable) {
+      return new CompletableFuture<>();
+    }
+    long bootNanos = bootMillis * Simulator.MILLISECOND;
+    return simulator
+        .awaitDelay(clockRequestDelayMillis * Simulator.MILLISECOND)
+        .thenApply(
+            unused ->
+                new PowerClock(
+                    "boot at " + bootMillis,
+                    simulator.getNowNanos() - bootNanos,
+                    simulator.getNowNanos() + wallClockOffsetMillis * Simulator.MILLISECOND,
+                    cutNanos - bootNanos))
+        .thenCompose(
+            clock ->
+                simulator
+                    .awaitDelay(clockReplyDelayMillis * Simulator.MILLISECOND)
+                    .thenApply(unused -> clock));
   }
 
   private void recordStep(BoundStep bound) {

@@ -3,6 +3,7 @@ package org.lossmeter.simulation.trial;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.Phase;
+import org.lossmeter.control.PowerClock;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.control.PromotionCondition;
 import org.lossmeter.controller.async.Futures;
@@ -40,6 +42,7 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   private final List<Event> events = new ArrayList<>();
   private AttemptProgress progress;
   private boolean faultBegan;
+  private long lastCutNanos;
   private Recording committed;
   final SegmentList segments = new SegmentList();
 
@@ -105,7 +108,19 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
     if (bound.durationStart() != null) {
       revertAfterPromotion(bound, fault, duration);
     }
-    return Futures.awaitAll(machine.listProcesses().stream().map(fault::applyTo));
+    return awaitCut(bound)
+        .thenCompose(
+            unused -> Futures.awaitAll(machine.listProcesses().stream().map(fault::applyTo)));
+  }
+
+  /** Completes at once, unless {@code bound} is a scheduled power cut. */
+  private CompletableFuture<Void> awaitCut(BoundStep bound) {
+    if (bound.cutNanosByTarget().isEmpty()) {
+      return Futures.createCompleted();
+    }
+    long nowNanos = environment.getSimulator().getNowNanos();
+    lastCutNanos = Math.max(nowNanos, Collections.max(bound.cutNanosByTarget().values()));
+    return environment.getSimulator().awaitDelay(lastCutNanos - nowNanos);
   }
 
   private void revertAfterPromotion(BoundStep bound, AppliedFault fault, Duration timeout) {
@@ -215,6 +230,12 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
         .filter(process -> process.getPlan().role() == Role.WORKER)
         .forEach(worker -> worker.killProcess(false));
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<PowerClock> readPowerClock() {
+    long nanos = environment.getSimulator().getNowNanos();
+    return CompletableFuture.completedFuture(new PowerClock("boot", nanos, nanos, lastCutNanos));
   }
 
   @Override
