@@ -15,7 +15,7 @@ the events of machines without a worker, which it now has. A round whose segment
 | Keep the rounds unless the reason is `ledger_majority_lost` | Rejected. When a database machine and two ledger machines fail together, the refused connection is noticed first, and the reason is `harness_failed` |
 | Count the ledger nodes in the controller's last polls | Rejected. Those polls are up to 10 s old |
 | The controller has the ledger decide its abort | Rejected after a first version. Nodes that return from a gap beyond `ledger.quorum_timeout` commit decisions again, and the session needs 1.2 s to report that gap. The simulated ledger never returned from a gap, so it did not show this |
-| The controller waits for a majority's fresh statuses without a gap, as it does after the seal | Chosen. It costs one round trip, or 10 s without a majority. For its own aborts, the coordinator counts the nodes in the poll that ends the attempt |
+| The controller waits for a majority's fresh statuses without a gap, as it does after the seal | Chosen. It costs one round trip, or 10 s without a majority. For its own aborts, the coordinator has the agents ask likewise |
 
 The final read also checks transfers' accounts and a calibration's planted writes. No round's read does, so those attempts keep nothing.
 
@@ -46,5 +46,4 @@ less correlated than one attempt's rounds. Counting them as two trials would let
 The simulation ends each valid trial after its last closed segment, and compares every kept round with the same round of the real
 result: verdict, reasons, bounds, and issued and acknowledged writes. 500 trial seeds and 40 campaigns with 173 attempts had no violation.
 
-A machine that returns with a closed segment that no other had adds that round to its attempt, although the continuation has
-run it too. The two are different faults with different writes, so the trial then has one round more than planned.
+A segment that arrives after the attempt was collected [adds no round](bugs/evidence-after-last-segment.md).

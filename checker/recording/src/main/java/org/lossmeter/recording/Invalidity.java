@@ -20,6 +20,7 @@ import org.lossmeter.common.SnakeCaseLabeled;
  * @param majorityConfirmed true only if a majority of the ledger was seen in service at the end
  * @param firstDisturbedRound the first round that was read after a machine failed, if known
  * @param disturbedRounds the rounds that were read although a machine had failed in them
+ * @param collectedRounds the closed rounds that the coordinator had when it ended the attempt
  */
 @RecordBuilder
 public record Invalidity(
@@ -31,7 +32,8 @@ public record Invalidity(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean majorityConfirmed,
     @Nullable Integer firstDisturbedRound,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Integer> disturbedRounds)
+        List<Integer> disturbedRounds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer collectedRounds)
     implements InvalidityBuilder.With {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause implements SnakeCaseLabeled {
@@ -53,7 +55,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, false, false, null, List.of());
+    this(reason, detail, null, false, false, false, null, List.of(), null);
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
@@ -43,7 +45,7 @@ import org.lossmeter.recording.observation.RoleObservation;
  * @param lostByNode lost writes by the node that acknowledged them
  * @param rounds one for each injection of the fault
  * @param trial the recording's {@code trial.json}; null only if the recording is damaged
- * @param lossWindows one for each round and client that lost writes
+ * @param lossWindows one for each judged round and client that lost writes
  * @param logUnchecked the rows of the final state whose log was purged before any read; null unless
  *     the final log was purged
  * @param application null without {@code load.application}
@@ -221,17 +223,7 @@ public record TrialResult(
         IntStream.range(0, clientIds.length)
             .mapToObj(index -> new ClientCounts(clientIds[index], countsByClient.get(index)))
             .toList();
-    IdentitySet allLost = IdentitySet.unionAll(lostByRound);
-    Map<String, IdentitySet> lostAcksByNode =
-        recording.outcomes().getIdentitiesByNode(Outcome.ACKNOWLEDGED);
-    lostAcksByNode.replaceAll((node, acks) -> allLost.intersect(acks));
-    List<Round> completed =
-        rounds.stream()
-            .map(
-                round ->
-                    round.withLostByNode(
-                        countLostByNode(lostAcksByNode, lostByRound.get(round.number() - 1))))
-            .toList();
+    List<Round> completed = addLostByNode(recording, rounds, lostByRound);
     Map<String, Long> lostByNode = new TreeMap<>();
     completed.forEach(
         round ->
@@ -262,6 +254,35 @@ public record TrialResult(
         null,
         null,
         null);
+  }
+
+  /** Adds {@code kept} to an invalid result, with the listings of their lost writes. */
+  public TrialResult keepRounds(
+      Recording recording, List<Round> kept, List<IdentitySet> lostByRound) {
+    Set<Integer> numbers = kept.stream().map(Round::number).collect(Collectors.toSet());
+    List<IdentitySet> keptLoss =
+        IntStream.range(0, lostByRound.size())
+            .mapToObj(
+                index -> numbers.contains(index + 1) ? lostByRound.get(index) : new IdentitySet())
+            .toList();
+    List<LossWindow> windows = LossWindow.listWindows(keptLoss, recording.indexMarkers());
+    return withKeptRounds(addLostByNode(recording, kept, keptLoss))
+        .withLossWindows(windows)
+        .withOmittedLossWindows(LossWindow.OmittedWindows.of(keptLoss, windows));
+  }
+
+  private static List<Round> addLostByNode(
+      Recording recording, List<Round> rounds, List<IdentitySet> lostByRound) {
+    IdentitySet allLost = IdentitySet.unionAll(lostByRound);
+    Map<String, IdentitySet> lostAcksByNode =
+        recording.outcomes().getIdentitiesByNode(Outcome.ACKNOWLEDGED);
+    lostAcksByNode.replaceAll((node, acks) -> allLost.intersect(acks));
+    return rounds.stream()
+        .map(
+            round ->
+                round.withLostByNode(
+                    countLostByNode(lostAcksByNode, lostByRound.get(round.number() - 1))))
+        .toList();
   }
 
   private static Map<String, Long> countLostByNode(

@@ -173,6 +173,9 @@ public interface AgentApi {
    */
   CompletableFuture<Void> finishWorkers(String attemptId);
 
+  /** Returns whether a majority of the ledger reports, within 8 s, that it has never been lost. */
+  CompletableFuture<Boolean> probeLedgerMajority(String attemptId);
+
   /** Reads the clock with which this machine's processes stamp their events. */
   CompletableFuture<Uptime> readUptime();
 

@@ -1,15 +1,18 @@
 package org.lossmeter.ledger;
 
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.lossmeter.ledger.client.ControllerSession;
+import org.lossmeter.ledger.client.MajorityProbe;
 import org.lossmeter.ledger.network.SocketNetwork;
 import org.lossmeter.ledger.protocol.Limits;
 import org.lossmeter.network.Dialer;
@@ -41,6 +44,25 @@ public final class LedgerSession implements AutoCloseable {
   /** {@code controllerId} must be higher than that of every earlier controller process. */
   public static LedgerSession open(AttemptPlan plan, Dialer dialer, long controllerId) {
     return new LedgerSession(plan, dialer, controllerId);
+  }
+
+  /**
+   * Blocks for {@link #confirmMajority}'s evidence without a session, for up to {@code timeout}.
+   */
+  public static boolean probeMajority(AttemptPlan plan, Dialer dialer, Duration timeout) {
+    EventLoopGroup group = EventLoops.createGroup(1, "ledger-probe");
+    try {
+      SocketNetwork network = new SocketNetwork(plan, dialer, group.next());
+      MajorityProbe probe = new MajorityProbe(network.getMembership(), network);
+      network.start(probe);
+      return probe
+          .awaitConfirmation()
+          .thenApply(unused -> true)
+          .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    } finally {
+      EventLoops.shutDownGroup(group);
+    }
   }
 
   /** Completes once a majority is in service and refuses the proposals of earlier controllers. */

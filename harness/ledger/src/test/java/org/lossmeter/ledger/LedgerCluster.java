@@ -113,6 +113,10 @@ final class LedgerCluster implements AutoCloseable {
   }
 
   /** Opens a session that supersedes all earlier ones. */
+  boolean probeMajority(Duration timeout) {
+    return LedgerSession.probeMajority(plan, createDialer("agent"), timeout);
+  }
+
   LedgerSession openSession() {
     LedgerSession session = LedgerSession.open(plan, createDialer("controller"), sessions.size());
     sessions.add(session);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -174,6 +175,20 @@ class LedgerSocketTest {
         .hasCauseInstanceOf(MajorityLostException.class);
     assertThat(awaitResult(session.awaitMajorityLoss()))
         .contains(restart ? "ledger-2 has restarted" : "ledger-2 refuses connections");
+  }
+
+  @Test
+  void probeConfirmsAMajorityOnlyUntilItsFirstGap() throws IOException {
+    startCluster(3, 1, 2, 3);
+    LedgerSession session = cluster.openSession();
+    awaitResult(session.awaitReady());
+
+    assertThat(cluster.probeMajority(LedgerCluster.TIMEOUT)).isTrue();
+    assertThat(awaitResult(session.decide("key", new byte[] {1}))).containsExactly(1);
+
+    cluster.stopNodes(1, 2);
+    cluster.startNodes(1, 2);
+    assertThat(cluster.probeMajority(Duration.ofSeconds(1))).isFalse();
   }
 
   @Test

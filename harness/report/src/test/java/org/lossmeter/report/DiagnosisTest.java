@@ -9,14 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Recording;
@@ -35,6 +36,7 @@ import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.rules.trial.ObservationFactory;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -50,6 +52,7 @@ class DiagnosisTest {
   private final List<StepObservation> harnessSteps = new ArrayList<>();
   private final List<UnplannedFault> unplannedFaults = new ArrayList<>();
   private boolean rateMeasured;
+  private @Nullable Invalidity invalidity;
 
   @BeforeEach
   void startCluster() {
@@ -162,6 +165,15 @@ class DiagnosisTest {
     assertThat(diagnoseTrial().unrecoveredRounds()).containsExactly(1);
   }
 
+  @Test
+  void roundThatALostMachineEndedHasNoDowntime() {
+    addAcks(OLD, 0, 10_000);
+    invalidity = InvalidityRules.describeLostAgents("lost").withFirstDisturbedRound(1);
+
+    assertThat(diagnoseTrial().unrecoveredRounds()).isEmpty();
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsOnlyNulls();
+  }
+
   /** The load ends at 30 s, and its pending writes are acknowledged before the read ends. */
   @Test
   void gapAcrossTheEndOfTheLoadIsNoPermanentOutage() {
@@ -169,12 +181,8 @@ class DiagnosisTest {
     addAcks(NEW, 15_100, 28_500);
     addAcks(NEW, 30_500, 30_600);
 
-    List<Integer> unrecoveredRounds = diagnoseTrial().unrecoveredRounds();
-
-    KnownIssue.expectFailure(
-        "gap-at-load-end",
-        "Expecting empty but was: [1]",
-        () -> assertThat(unrecoveredRounds).isEmpty());
+    assertThat(diagnoseTrial().unrecoveredRounds()).isEmpty();
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsExactly(7_100L);
   }
 
   @Test
@@ -668,7 +676,7 @@ class DiagnosisTest {
     outcomes.add(1, 1, 5, Outcome.ACKNOWLEDGED, OLD);
     return TrialAnalyzer.analyze(
         new Recording(
-            trial.withObservations(observations),
+            trial.withObservations(observations).withInvalidity(invalidity),
             events,
             outcomes,
             List.of(),

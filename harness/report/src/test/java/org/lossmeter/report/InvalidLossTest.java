@@ -14,11 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.report.view.TrialView;
+import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.LossWindow;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -71,9 +73,11 @@ class InvalidLossTest {
                 trial.withInvalidity(trial.invalidity().withMajorityConfirmed(true))));
 
     assertThat(result.keptRounds()).extracting(round -> round.counts().lost()).containsExactly(7L);
-    KnownIssue.expectFailure(
-        "kept-loss-has-no-cause",
-        "not to be empty",
-        () -> assertThat(result.diagnosis().explanations()).isNotEmpty());
+    assertThat(result.diagnosis().explanations())
+        .extracting(Diagnosis.Explanation::missingAcks)
+        .containsExactly(7L);
+    assertThat(result.lossWindows().stream().mapToLong(LossWindow::lost).sum()).isEqualTo(7);
+    assertThat(new TrialView(result).listCauses().toString())
+        .contains("acknowledged 7 of that round's lost writes");
   }
 }

@@ -88,6 +88,9 @@ public final class EventKinds {
   /** The program of {@code load.application} failed or broke its protocol. Details: message. */
   public static final String APPLICATION_PROBLEM = "application_problem";
 
+  /** An {@link #APPLICATION_PROBLEM} has this detail if an ack followed another recorded answer. */
+  public static final String RETRACTION = "retraction";
+
   /**
    * Like {@link #ACKS_STARTED} or {@link #ACKS_STOPPED}, for the application's acks without a node.
    */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
@@ -64,11 +65,7 @@ public final class RowPartRules {
                       .flatMap(round -> Stream.ofNullable(round.lossBounds()))
                       .reduce(LossBounds.ZERO, LossBounds::add),
                   /* roundLogOnlyAcks= */ 0,
-                  result.lossWindows().stream()
-                      .filter(window -> numbers.contains(window.round()))
-                      .map(WindowSummary::of)
-                      .min(WindowSummary.WORST_FIRST)
-                      .orElse(null),
+                  findWorstWindow(result, numbers),
                   /* finishedPart= */ null));
         });
     return parts;
@@ -110,10 +107,19 @@ public final class RowPartRules {
                   /* counts= */ null,
                   RoundFindings.sumLossBounds(rounds),
                   evidence.roundLogOnlyAcks(),
-                  /* worstWindow= */ null,
+                  findWorstWindow(result, numbers),
                   evidence.finishedPart()));
         });
     return parts;
+  }
+
+  private static @Nullable WindowSummary findWorstWindow(
+      TrialResult result, List<Integer> numbers) {
+    return result.lossWindows().stream()
+        .filter(window -> numbers.contains(window.round()))
+        .map(WindowSummary::of)
+        .min(WindowSummary.WORST_FIRST)
+        .orElse(null);
   }
 
   private static boolean hasUnplannedLoss(TrialResult.Round round) {

@@ -4,8 +4,10 @@ import static org.lossmeter.rules.trial.Intervals.createInterval;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.recording.RangeSet;
 import org.lossmeter.recording.history.RoundSamples;
@@ -66,11 +68,32 @@ public record AdmissionRule(RoundLoad round) {
     return createInterval(gap.first(), resumed ? step.startMillis() : gap.last() + 1);
   }
 
-  /** Returns the unexplained length of {@code gap} if that exceeds the limit, and otherwise 0. */
+  /**
+   * Returns the unexplained length of {@code gap} if that exceeds the limit, and otherwise 0. A
+   * planned delay excuses no silence of a worker whose own delay is shorter.
+   */
   private long measureExcess(RangeSet gap, RangeSet explained, PrimaryLoad primary) {
-    long silentMillis = gap.subtract(explained).getCardinality();
-    long limitMillis = LoadRules.MAX_IDLE_MILLIS + MAX_HOLDS_PER_PROBE * primary.sumHoldMillis(gap);
-    return silentMillis > limitMillis ? silentMillis : 0;
+    RangeSet unexplained = gap.subtract(explained);
+    if (unexplained.getCardinality() <= LoadRules.MAX_IDLE_MILLIS) {
+      return 0;
+    }
+    Map<Long, RangeSet> silenceByHoldMillis = new TreeMap<>();
+    for (String worker : round.listWorkers()) {
+      silenceByHoldMillis.merge(
+          primary.sumHoldMillis(worker, gap),
+          unexplained.intersect(primary.findDemandTimes(worker)),
+          RangeSet::union);
+    }
+    RangeSet silence = new RangeSet();
+    long excessMillis = 0;
+    for (Map.Entry<Long, RangeSet> group : silenceByHoldMillis.entrySet()) {
+      silence = silence.union(group.getValue());
+      if (silence.getCardinality()
+          > LoadRules.MAX_IDLE_MILLIS + MAX_HOLDS_PER_PROBE * group.getKey()) {
+        excessMillis = silence.getCardinality();
+      }
+    }
+    return excessMillis;
   }
 
   /**

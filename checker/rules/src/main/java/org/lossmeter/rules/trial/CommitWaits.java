@@ -3,6 +3,7 @@ package org.lossmeter.rules.trial;
 import static org.lossmeter.rules.trial.Intervals.createInterval;
 import static org.lossmeter.rules.trial.Intervals.unite;
 
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.lossmeter.recording.RangeSet;
 import org.lossmeter.recording.history.ProbeReply;
@@ -19,23 +20,18 @@ final class CommitWaits {
 
   private final LoadTimeline timeline;
   private final String node;
-  private final RangeSet plannedTimes;
+  private final Function<String, RangeSet> plannedTimes;
 
   /** When a cancel should have ended a wait for a replica with an ack, and none came. */
   private final RangeSet overdueTimes;
 
-  /**
-   * {@code plannedTimes} are those in which a step delays the disk or the clients of {@code node}.
-   */
-  CommitWaits(RoundLoad round, String node, RangeSet plannedTimes) {
+  /** {@code plannedTimes} gives, for a worker, when a step delays its requests or the disk. */
+  CommitWaits(RoundLoad round, String node, Function<String, RangeSet> plannedTimes) {
     this.timeline = round.timeline();
     this.node = node;
     this.plannedTimes = plannedTimes;
     Long cancelMillis = round.getSamples().cancelMillis();
-    overdueTimes =
-        cancelMillis == null
-            ? new RangeSet()
-            : findOverdueTimes(round, cancelMillis).subtract(plannedTimes);
+    overdueTimes = cancelMillis == null ? new RangeSet() : findOverdueTimes(round, cancelMillis);
   }
 
   /**
@@ -57,13 +53,17 @@ final class CommitWaits {
         .intersect(
             findAdmittedTimes(
                 worker, probe -> probe.outstandingWriteCount() == 0 || probe.replicaWait()))
-        .subtract(overdueTimes);
+        .subtract(selectOverdueTimes(worker));
   }
 
   private RangeSet findWaitTimes(String worker) {
     return findAdmittedTimes(worker, probe -> probe.outstandingWriteCount() > 0)
-        .intersect(plannedTimes)
-        .union(findReplicaWaitTimes(worker).subtract(overdueTimes));
+        .intersect(plannedTimes.apply(worker))
+        .union(findReplicaWaitTimes(worker).subtract(selectOverdueTimes(worker)));
+  }
+
+  private RangeSet selectOverdueTimes(String worker) {
+    return overdueTimes.subtract(plannedTimes.apply(worker));
   }
 
   private RangeSet findReplicaWaitTimes(String worker) {

@@ -1,6 +1,7 @@
 package org.lossmeter.rules.trial;
 
 import java.util.List;
+import java.util.Objects;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Invalidity;
@@ -25,14 +26,20 @@ final class KeptRounds {
         && !needsFinalRead(trial);
   }
 
-  /** A continuation repeats a round that the failure disturbed, unless that round found a loss. */
+  /**
+   * A continuation repeats a round that the failure disturbed, or whose segment came too late to
+   * plan with. A round that found a loss counts in any case.
+   */
   static List<Round> selectRounds(Rounds rounds, Invalidity invalidity, List<Round> judged) {
+    int collectedCount =
+        Objects.requireNonNullElse(invalidity.collectedRounds(), Integer.MAX_VALUE);
     return judged.stream()
         .filter(round -> rounds.isFinished(round.number()))
         .filter(
             round ->
                 round.verdict() == Verdict.LOSS
-                    || !(invalidity.hasDisturbedRound(round.number())
+                    || !(round.number() > collectedCount
+                        || invalidity.hasDisturbedRound(round.number())
                         || lacksEvents(rounds, round.number())))
         .toList();
   }

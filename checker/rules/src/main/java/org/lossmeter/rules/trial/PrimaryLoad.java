@@ -44,9 +44,6 @@ final class PrimaryLoad {
   private final List<StepObservation> injections;
   private final long endMillis;
 
-  /** When a step delayed its disk or its clients. */
-  private final RangeSet delayTimes;
-
   private final CommitWaits waits;
 
   /** When lossmeter's own steps kept each worker from it. */
@@ -59,8 +56,7 @@ final class PrimaryLoad {
     injections = round.observed().steps().stream().filter(StepObservation::injectsFault).toList();
     endMillis = round.getEndMillis();
     acks = round.timeline().findAckTimes(getNode());
-    delayTimes = findDelayTimes();
-    waits = new CommitWaits(round, getNode(), delayTimes);
+    waits = new CommitWaits(round, getNode(), this::findDelayTimes);
     arrivals = uniteWorkers(waits::findArrivalTimes);
     blockedByWorker =
         round.listWorkers().stream()
@@ -70,13 +66,14 @@ final class PrimaryLoad {
                     worker -> unite(injections.stream().map(step -> findBlock(step, worker)))));
   }
 
-  private RangeSet findDelayTimes() {
+  /** Returns when a step delayed its disk or the requests of {@code worker}. */
+  private RangeSet findDelayTimes(String worker) {
     return unite(
         injections.stream()
             .filter(step -> !step.properties().external())
             .filter(
                 step ->
-                    access.affectsAnyWorker(step)
+                    access.affectsPath(step, worker)
                         ? getHoldMillis(step) > 0
                         : step.targets().contains(getNode()) && !step.properties().affectsLinks())
             .map(this::findEffectTimes));
@@ -90,25 +87,26 @@ final class PrimaryLoad {
     return blockedByWorker.values().stream().allMatch(blocked -> blocked.contains(millis));
   }
 
-  /** Returns the planned delays of the workers' requests during {@code times}. */
-  long sumHoldMillis(RangeSet times) {
+  /** Returns the planned delays of the requests of {@code worker} during {@code times}. */
+  long sumHoldMillis(String worker, RangeSet times) {
     return injections.stream()
-        .filter(step -> access.affectsAnyWorker(step) || isDiskStepOnPrimary(step))
+        .filter(step -> access.affectsPath(step, worker) || isDiskStepOnPrimary(step))
         .filter(step -> !findEffectTimes(step).intersect(times).isEmpty())
         .mapToLong(step -> Math.max(0, getHoldMillis(step)))
         .sum();
   }
 
+  /** Returns when {@code worker} had writes to send, and no step kept it from the primary. */
+  RangeSet findDemandTimes(String worker) {
+    return createInterval(0, endMillis)
+        .subtract(round.timeline().findUnscheduledTimes(worker))
+        .subtract(Objects.requireNonNull(blockedByWorker.get(worker)));
+  }
+
   /** Returns the times at which missing load hides no loss that {@code judged} could cause. */
   RangeSet findExplainedTimes(StepObservation judged) {
-    RangeSet demand =
-        uniteUnblocked(
-            worker ->
-                createInterval(0, endMillis)
-                    .subtract(round.timeline().findUnscheduledTimes(worker)));
     return unite(
         Stream.of(
-            createInterval(0, endMillis).subtract(demand),
             createInterval(findRoleEndMillis(), endMillis),
             uniteWorkers(waits::findReconnectTimes),
             findFencingDuringDiskStep(),
@@ -267,7 +265,7 @@ final class PrimaryLoad {
         streamSuccessors()
             .map(RoleObservation::node)
             .distinct()
-            .map(node -> new CommitWaits(round, node, delayTimes))
+            .map(node -> new CommitWaits(round, node, this::findDelayTimes))
             .toList();
     RangeSet moved =
         uniteUnblocked(

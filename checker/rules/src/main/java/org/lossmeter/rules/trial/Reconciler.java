@@ -36,8 +36,10 @@ public final class Reconciler {
           invalidity.afterFinalRead()
               ? recording.withTrial(recording.trial().withInvalidity(null))
               : recording;
-      return TrialResult.createInvalid(invalidity, recording.trial(), listRoundFindings(judged))
-          .withKeptRounds(listKeptRounds(recording, invalidity));
+      return addKeptRounds(
+          TrialResult.createInvalid(invalidity, recording.trial(), listRoundFindings(judged)),
+          recording,
+          invalidity);
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
@@ -103,21 +105,25 @@ public final class Reconciler {
     return findings;
   }
 
-  private static List<Round> listKeptRounds(Recording recording, Invalidity invalidity) {
+  private static TrialResult addKeptRounds(
+      TrialResult result, Recording recording, Invalidity invalidity) {
     if (!KeptRounds.mayKeepRounds(recording.trial(), invalidity)) {
-      return List.of();
+      return result;
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
-    return KeptRounds.selectRounds(
-        rounds,
-        invalidity,
-        decideRounds(
+    List<Round> kept =
+        KeptRounds.selectRounds(
             rounds,
-            classes,
-            new AnomalyFinder(rounds, classes),
-            new UnverifiedAcks(rounds, classes, /* olderAckCount= */ 0),
-            /* withEvidence= */ true));
+            invalidity,
+            decideRounds(
+                rounds,
+                classes,
+                new AnomalyFinder(rounds, classes),
+                new UnverifiedAcks(rounds, classes, /* olderAckCount= */ 0),
+                /* withEvidence= */ true));
+    return result.keepRounds(
+        recording, kept, rounds.splitByRound(classes.getIdentities(WriteClass.LOST)));
   }
 
   /** These rules need no read. */

@@ -42,6 +42,7 @@ import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.ledger.LedgerSession;
 import org.lossmeter.load.ReservationRelease;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.process.BlockingTasks;
@@ -56,6 +57,7 @@ import org.lossmeter.settings.topology.ProcessSpec;
 
 /** The processes and links that one agent runs for one attempt. Thread-safe. */
 public final class Deployment {
+  private static final Duration LEDGER_PROBE_TIMEOUT = Duration.ofSeconds(8);
   private static final long RELEASE_TIMEOUT_SECONDS = 5;
   private static final Duration STATE_SAMPLE_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAX_TIMER_DELAY = Duration.ofSeconds(1);
@@ -222,6 +224,10 @@ public final class Deployment {
         .collect(
             Collectors.toMap(
                 Map.Entry::getKey, entry -> entry.getValue().getFiles().measureData()));
+  }
+
+  public boolean probeLedgerMajority() {
+    return LedgerSession.probeMajority(dialer.getPlan(), dialer, LEDGER_PROBE_TIMEOUT);
   }
 
   public FaultApplier getFaults() {

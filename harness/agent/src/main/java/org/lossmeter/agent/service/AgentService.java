@@ -399,6 +399,11 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Boolean> probeLedgerMajority(String attemptId) {
+    return callAsync(() -> getDeployment(attemptId).probeLedgerMajority());
+  }
+
+  @Override
   public CompletableFuture<PowerClock> readPowerClock(String attemptId) {
     return callAsync(() -> getDeployment(attemptId).getFaults().readPowerClock());
   }

@@ -148,6 +148,13 @@ public final class AttemptAgents {
         api -> api.abortAttempt(fleet.getGeneration(), attemptId, invalidity));
   }
 
+  /** Returns whether one of {@code recipients} confirms {@link AgentApi#probeLedgerMajority}. */
+  boolean probeLedgerMajority(Collection<Endpoint> recipients) {
+    return callApi(recipients, JOIN_TIMEOUT, api -> api.probeLedgerMajority(attemptId))
+        .values()
+        .containsValue(true);
+  }
+
   Replies<Void> requestStop(Endpoint controllerAgent) {
     return callApi(
         List.of(controllerAgent),

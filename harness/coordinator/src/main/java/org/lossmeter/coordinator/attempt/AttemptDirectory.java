@@ -137,6 +137,20 @@ public record AttemptDirectory(Path path) {
     return applicable;
   }
 
+  /**
+   * Durably adds the number of stored rounds to {@code reason}, the applicable one, if they can
+   * keep their verdicts. The continuation runs all others, so no later segment may add a round.
+   */
+  Invalidity recordCollectedRounds(Invalidity reason) throws IOException {
+    if (!reason.majorityConfirmed() || reason.collectedRounds() != null) {
+      return reason;
+    }
+    Invalidity counted =
+        reason.withCollectedRounds(new SegmentStore(path).getIndex().countClosedRounds());
+    JsonFiles.writeDurably(path.resolve(ABORT_FILE_NAME), counted);
+    return counted;
+  }
+
   /** Deletes the reason for an abort, which a committed recording supersedes. */
   void deleteAbort() throws IOException {
     Files.deleteIfExists(path.resolve(ABORT_FILE_NAME));

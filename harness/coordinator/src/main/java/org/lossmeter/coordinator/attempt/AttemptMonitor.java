@@ -91,18 +91,25 @@ final class AttemptMonitor {
             .ifPresent(context.fleet()::recordFailure);
         // The rerun may be placed before the next heartbeat reports the free space.
         poll.listAgentsWithFullDisk().forEach(context.fleet()::recordFailure);
-        return end.get();
+        // The controller confirms its own abort.
+        return progress != null && progress.abort() != null
+            ? end.get()
+            : confirmMajority(poll, end.get());
       }
       forwardConfirmation();
       superviseController(poll, elapsed);
       superviseLedger(poll, elapsed);
       distributePlan(poll);
       if (context.cancellation().isCancelled() && !requestStop(poll)) {
-        return poll.confirmMajority(
-            InvalidityRules.describeInterruption(context.cancellation().getCause()));
+        return confirmMajority(
+            poll, InvalidityRules.describeInterruption(context.cancellation().getCause()));
       }
       awaitNextPoll();
     }
+  }
+
+  private Invalidity confirmMajority(AttemptPoll poll, Invalidity end) {
+    return poll.confirmMajority(end, () -> agents.probeLedgerMajority(poll.listActiveAgents()));
   }
 
   /** Keeps the processes alive and {@code processes.json} current until the run is cancelled. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
@@ -73,9 +74,12 @@ public record AttemptPoll(
         lostAgents.isEmpty() ? undelivered : InvalidityRules.describeLostAgents(detail));
   }
 
-  /** Records with the coordinator's own reason {@code end} whether most ledger nodes still run. */
-  Invalidity confirmMajority(Invalidity end) {
-    return end.cause() != null && hasFaultBegun() && hasLedgerMajority()
+  /**
+   * Records with the coordinator's own reason {@code end} whether the ledger has kept its majority.
+   * Nodes also run after a gap, so {@code probe} must ask them.
+   */
+  public Invalidity confirmMajority(Invalidity end, BooleanSupplier probe) {
+    return end.cause() != null && hasFaultBegun() && hasLedgerMajority() && probe.getAsBoolean()
         ? end.withMajorityConfirmed(true)
         : end;
   }

@@ -64,7 +64,7 @@ public final class AttemptSupervisor {
         return Optional.of(poll.attributeError(progress.abort(), faults));
       }
     }
-    return findUnreportedEnd(poll, faults, elapsed, stopped).map(poll::confirmMajority);
+    return findUnreportedEnd(poll, faults, elapsed, stopped);
   }
 
   private Optional<Invalidity> findUnreportedEnd(

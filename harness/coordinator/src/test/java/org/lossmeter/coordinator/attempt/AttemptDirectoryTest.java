@@ -49,4 +49,16 @@ class AttemptDirectoryTest {
         .extracting(event -> event.getString("path"))
         .contains(attemptPath.toString());
   }
+
+  @Test
+  void reasonKeepsTheNumberOfRoundsFromItsFirstCollection(@TempDir Path path) throws IOException {
+    AttemptDirectory attempt = new AttemptDirectory(path);
+    Invalidity confirmed = attempt.recordAbort(LOST_AGENT.withMajorityConfirmed(true));
+
+    attempt.recordCollectedRounds(confirmed);
+
+    assertThat(attempt.recordAbort(confirmed)).isEqualTo(confirmed.withCollectedRounds(0));
+    assertThat(attempt.recordCollectedRounds(confirmed.withCollectedRounds(7)).collectedRounds())
+        .isEqualTo(7);
+  }
 }

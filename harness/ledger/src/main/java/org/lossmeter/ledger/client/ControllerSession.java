@@ -18,7 +18,6 @@ import org.lossmeter.ledger.protocol.Message.Status;
 import org.lossmeter.ledger.protocol.Message.StatusRequest;
 import org.lossmeter.ledger.protocol.Network;
 import org.lossmeter.ledger.protocol.Participant;
-import org.lossmeter.ledger.protocol.Quorum;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.SealedStream;
 
@@ -40,14 +39,10 @@ public final class ControllerSession implements Participant {
   private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
   private final Membership membership;
   private final List<EndedStreams> streamQueries = new ArrayList<>();
-  private final List<Confirmation> confirmations = new ArrayList<>();
+  private final List<MajorityConfirmation> confirmations = new ArrayList<>();
   private long confirmationCount;
   private boolean fencing;
   private boolean sealed;
-
-  /** Awaits a majority without a gap among the replies to the requests from {@code number} on. */
-  private record Confirmation(
-      long number, Quorum<Status> statuses, CompletableFuture<Void> completion) {}
 
   public ControllerSession(Membership membership, long controllerId, Network network) {
     this.controllerId = controllerId;
@@ -79,12 +74,10 @@ public final class ControllerSession implements Participant {
 
   /** A seal's evidence ends at the seal, and the monitor needs time to confirm a gap. */
   public CompletableFuture<Void> confirmMajority() {
-    Confirmation confirmation =
-        new Confirmation(
-            ++confirmationCount, new Quorum<>(membership.nodeCount()), new CompletableFuture<>());
+    MajorityConfirmation confirmation = new MajorityConfirmation(membership, ++confirmationCount);
     confirmations.add(confirmation);
     network.broadcast(createStatusRequest());
-    return confirmation.completion();
+    return confirmation.completion;
   }
 
   public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
@@ -182,19 +175,9 @@ public final class ControllerSession implements Participant {
     if (fencing) {
       sealer.handleStatus(nodeIndex, status);
     }
-    for (Confirmation confirmation : List.copyOf(confirmations)) {
-      if (status.requestSentNanos() >= confirmation.number()) {
-        confirmation.statuses().putReply(nodeIndex, status);
-        if (!confirmation.statuses().findMajority(status.epoch(), this::hasNoGap).isEmpty()) {
-          confirmations.remove(confirmation);
-          confirmation.completion().complete(null);
-        }
-      }
-    }
-  }
-
-  private boolean hasNoGap(Status status) {
-    return status.isInService() && status.getGapBoundNanos() <= membership.quorumTimeoutNanos();
+    List.copyOf(confirmations)
+        .forEach(confirmation -> confirmation.handleStatus(nodeIndex, status));
+    confirmations.removeIf(confirmation -> confirmation.completion.isDone());
   }
 
   private CompletableFuture<byte[]> proposeSeal() {

@@ -170,6 +170,11 @@ public final class ApplicationLoad {
           && reply.outcome() == Outcome.ACKNOWLEDGED
           && client.writes().isRecordedWithoutAck(reply.sequence())) {
         journal.retractOutcome(client.journalIndex(), reply.sequence());
+        problems.reportProblem(
+            ProblemLog.Kind.RETRACTION,
+            "acknowledged a write that it had reported as unanswered or rejected",
+            line,
+            nowMicros);
       }
       return;
     }

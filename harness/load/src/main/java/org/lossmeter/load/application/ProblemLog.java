@@ -17,6 +17,7 @@ final class ProblemLog {
     TIMEOUT,
     MALFORMED_LINE,
     UNEXPECTED_ANSWER,
+    RETRACTION,
     UNKNOWN_ADDRESS
   }
 
@@ -35,7 +36,13 @@ final class ProblemLog {
       nextMicrosByKind.put(kind, nowMicros + REPEAT_INTERVAL_MICROS);
       String message = "the application " + name + " " + description;
       LOGGER.warn("{}{}", message, detail.isEmpty() ? "" : ": " + detail);
-      events.recordEvent(EventKinds.APPLICATION_PROBLEM, "", Map.of("message", message), nowMicros);
+      events.recordEvent(
+          EventKinds.APPLICATION_PROBLEM,
+          "",
+          kind == Kind.RETRACTION
+              ? Map.of("message", message, EventKinds.RETRACTION, "true")
+              : Map.of("message", message),
+          nowMicros);
     }
   }
 }

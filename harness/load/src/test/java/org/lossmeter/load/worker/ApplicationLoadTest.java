@@ -162,6 +162,7 @@ class ApplicationLoadTest {
         simulated.replayStreams(simulated.ledger.committedCount, true).selectOutcomes(writes);
     assertThat(committed.streamRanges(writes).map(OutcomeRange::outcome))
         .containsExactly(Outcome.UNCOVERED, Outcome.UNANSWERED);
+    assertThat(simulated.problems).anyMatch(problem -> problem.contains("had reported as"));
     assertThat(stopLoad()).startsWith("1..1 UNCOVERED ", "2..2 UNANSWERED unknown-node");
   }
 

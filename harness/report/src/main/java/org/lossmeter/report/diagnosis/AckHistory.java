@@ -111,10 +111,10 @@ public final class AckHistory {
 
   /**
    * Returns the intervals without any ack that overlap the given times, in order. The last one is
-   * open if acks did not resume by {@code untilMillis}. The result is empty if no worker recorded
-   * an earlier ack.
+   * open if acks did not resume by {@code resumeMillis}, which may follow those times. The result
+   * is empty if no worker recorded an earlier ack.
    */
-  Optional<List<Interval>> findOutages(long fromMillis, long untilMillis) {
+  Optional<List<Interval>> findOutages(long fromMillis, long untilMillis, long resumeMillis) {
     List<Interval> active = listIntervals(node -> true, 0, untilMillis);
     if (active.isEmpty() || active.get(0).startMillis() > fromMillis) {
       return Optional.empty();
@@ -137,7 +137,12 @@ public final class AckHistory {
     }
     long lastMillis = active.get(active.size() - 1).endMillis();
     if (untilMillis - lastMillis > Math.max(MIN_FINAL_GAP_MILLIS, thresholdMillis)) {
-      outages.add(new Interval(lastMillis, Long.MAX_VALUE));
+      long endMillis =
+          listIntervals(node -> true, untilMillis, resumeMillis).stream()
+              .mapToLong(Interval::startMillis)
+              .findFirst()
+              .orElse(Long.MAX_VALUE);
+      outages.add(new Interval(lastMillis, endMillis));
     }
     return Optional.of(outages);
   }

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
@@ -103,7 +104,19 @@ public record RoundFacts(
 
   /** Returns the gaps in acks from the fault to the read; empty if acks were not observed. */
   public Optional<List<AckHistory.Interval>> findOutages() {
-    return acks.findOutages(faultMillis, findLoadEndMillis());
+    // Until the read ends, no restore can have ended an outage.
+    boolean hasRead = getObservations().getRound(number).read() != null;
+    return acks.findOutages(
+        faultMillis, findLoadEndMillis(), hasRead ? endMillis : findLoadEndMillis());
+  }
+
+  /** A failure of the harness in this round may be why its acks did not resume. */
+  boolean wasEndedByHarness() {
+    Invalidity invalidity = trial.invalidity();
+    return invalidity != null
+        && invalidity.cause() != null
+        && (getObservations().getRound(number).read() == null
+            || invalidity.hasDisturbedRound(number));
   }
 
   /** The load's clock loses time at a takeover, so an outage can be longer than it appears. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.cause.LossCause;
@@ -53,7 +54,11 @@ public final class TrialDiagnosis {
     int roundCount = trial.observations() == null ? 0 : trial.observations().rounds().size();
     for (int number = 1; number <= roundCount; number++) {
       Optional<RoundFacts> round = Optional.ofNullable(rounds.get(number));
-      List<AckHistory.Interval> outages = round.flatMap(RoundFacts::findOutages).orElse(null);
+      List<AckHistory.Interval> outages =
+          round
+              .filter(facts -> !facts.wasEndedByHarness())
+              .flatMap(RoundFacts::findOutages)
+              .orElse(null);
       if (outages != null && outages.stream().anyMatch(AckHistory.Interval::isOpen)) {
         unrecovered.add(number);
         outages = null;
@@ -114,7 +119,7 @@ public final class TrialDiagnosis {
       Recording recording, TrialResult result, Map<Integer, RoundFacts> rounds) {
     Set<Integer> lateRounds = findRoundsWithLateLoss(recording, result);
     List<Diagnosis.Explanation> single = new ArrayList<>();
-    for (TrialResult.Round round : result.rounds()) {
+    for (TrialResult.Round round : result.listJudgedRounds()) {
       Counts counts = Objects.requireNonNullElse(round.counts(), Counts.ZERO);
       long missingCount = counts.lost() + counts.acknowledgedLogOnly();
       if (missingCount > 0) {
@@ -150,6 +155,10 @@ public final class TrialDiagnosis {
   /** A round's own fault does not explain writes that its read found and a later one did not. */
   private static Set<Integer> findRoundsWithLateLoss(Recording recording, TrialResult result) {
     Set<Integer> numbers = new HashSet<>();
+    // An invalid result lists no anomaly's writes.
+    result.keptRounds().stream()
+        .filter(round -> round.reasons().contains(Reason.ANOMALY))
+        .forEach(round -> numbers.add(round.number()));
     for (Anomaly anomaly : result.anomalies()) {
       if (anomaly.kind() == Anomaly.Kind.DISAPPEARED) {
         IdentitySet writes = new IdentitySet();

@@ -96,11 +96,15 @@ public record TrialView(TrialResult result) {
   public String describeRounds() {
     Map<Verdict, Long> counts = new TreeMap<>();
     result.listJudgedRounds().forEach(round -> counts.merge(round.verdict(), 1L, Long::sum));
-    return hasRounds() || !result.keptRounds().isEmpty()
+    return namesRounds()
         ? counts.entrySet().stream()
             .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey().getLabel())
             .collect(Collectors.joining(", ", "Rounds: ", "."))
         : "";
+  }
+
+  private boolean namesRounds() {
+    return hasRounds() || !result.keptRounds().isEmpty();
   }
 
   public boolean hasRounds() {
@@ -160,18 +164,23 @@ public record TrialView(TrialResult result) {
     StringJoiner text = new StringJoiner(" ");
     text.add(
         formatCount(explanation.missingAcks(), "acknowledged write")
-            + (hasRounds()
+            + (namesRounds()
                 ? " in %s. The observations are from round %s."
                     .formatted(formatCount(explanation.rounds().size(), "round"), number)
                 : "."));
-    new TreeMap<>(result.rounds().get(number - 1).lostByNode())
+    new TreeMap<>(
+            result.listJudgedRounds().stream()
+                .filter(round -> round.number() == number)
+                .findFirst()
+                .orElseThrow()
+                .lostByNode())
         .forEach(
             (node, count) ->
                 text.add(
                     node
                         + " acknowledged "
                         + formatCount(count)
-                        + (hasRounds()
+                        + (namesRounds()
                             ? " of that round's lost writes."
                             : " of the lost writes.")));
     return text.toString();
@@ -294,7 +303,7 @@ public record TrialView(TrialResult result) {
                 .sorted(Comparator.comparing(WindowSummary::of, WindowSummary.WORST_FIRST))
                 .limit(limit)
                 .toList());
-    if (hasRounds()) {
+    if (namesRounds()) {
       table.addNumbers("Round", window -> Integer.toString(window.round()));
     }
     return table

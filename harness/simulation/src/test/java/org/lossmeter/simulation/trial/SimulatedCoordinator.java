@@ -56,7 +56,13 @@ final class SimulatedCoordinator {
         supervisor.findEnd(
             poll, progress, elapsed, InvalidityRules.describeLostAgents("the leases expired"));
     if (end.isPresent()) {
-      recording = collectRecording(poll, end.get());
+      recording =
+          collectRecording(
+              poll,
+              progress != null && progress.abort() != null
+                  ? end.get()
+                  : poll.confirmMajority(
+                      end.get(), () -> environment.ledger().confirmMajority().isDone()));
       return;
     }
     if (supervisor.moveLostController(poll, elapsed)) {
