@@ -39,10 +39,10 @@ are separate anyway, so that a change to one component leaves the others' draws,
 | 124,540; 894,762; 6,080,336; 8,512,307; campaign 130,089 | `UnobservedPrimarySimulationTest`, with the hidden restart | The inference rules were removed. The hidden restart fails without the acks' origins |
 | 5,394,683 | `TargetPauseSimulationTest` | Existed before |
 | Campaign 130,488 | `DirectedSimulationTest` | Existed before |
-| 135,663; 2,300,833; 3,158,498 | `formerPrimaryIsNotReadWhileItsSuccessorIsStopped`, `successorOnALostMachine…`, `successorThatAnUnfinishedStepCutsOff…` | Mutant of `UnreachableSuccessors`, for the first. The other two pass with it disabled. The freeze before a power cut, which 3,158,498 needed, is gone |
-| 56,685; 132,805; 153,341 | `stalePrimaryThatRepliesFirst…`, `successorThatMissesPolls…` | **Not shown:** both pass with the rules for intermediate reads disabled |
-| 5,026,094; 5,532,326 | `primaryThatReturnsUnseen…`, `lateMarkerDoesNotVerify…` | The first fails if no primary counts as unverified. **Not shown** for the second: its rule was replaced |
-| 68,983; 69,373; 1,032,673 | `outageBeforeTheLoadsClockStarts…`, `windowAfterAHarnessStall…` | Mutant, for the first. **Not shown** for the second |
+| 135,663; 2,300,833; 3,158,498 | `formerPrimaryIsNotReadWhileItsSuccessorIsStopped`, `successorOnALostMachine…`, `successorThatAnUnfinishedStepCutsOff…` | Mutant, for each. The second never reaches a read, and now asserts that. The third had let the manager re-elect the former primary; it now pauses both agents, and fails once both the wait for the heal and `UnreachableSuccessors` are disabled. The freeze before a power cut, which 3,158,498 needed, is gone |
+| 56,685; 132,805; 153,341 | `stalePrimaryThatRepliesFirst…`, `successorThatMissesPolls…` | Mutants of `PrimaryTimeline`. Later rules keep the counts right without them, so both also assert the timeline |
+| 5,026,094; 5,532,326 | `primaryThatReturnsUnseen…`, `lateMarkerDoesNotVerify…` | Mutant, for both. The second had survived because its restart lacked no ack; it now loses unsynced acks that its successor has |
+| 68,983; 69,373; 1,032,673 | `outageBeforeTheLoadsClockStarts…`, `windowAfterAHarnessStall…` | Mutant, for both. Two guards lengthen the second one's window, and either suffices |
 | 3,399,263; 7,314,048 | `findingsOfAMovedController…`, `lossOfTheWorkersEvents…` | **Not shown:** the code was removed |
 | 128,490; 2,206,647; 3,002,314; 3,022,993; 3,060,386; 5,021,966; 5,354,128; 5,523,053; 8,070,021; campaign 103,783 | One scenario each, or one for two | **Not tried:** they were errors of the simulated truth. `GroundTruthTest` covers two |
 

@@ -62,7 +62,8 @@ public record SourceMutant(String module, String className, String original, Str
     }
   }
 
-  private void compileClass(Path outputDirectory) throws IOException {
+  /** Adds this bug to {@code outputDirectory}, where another mutant's test then meets both. */
+  public void compileClass(Path outputDirectory) throws IOException {
     Path sourceFile =
         Path.of(
             "../..",

@@ -86,15 +86,19 @@ class PrimaryScenarioTest {
 
   @Test
   void stalePrimaryThatRepliesFirstAfterAGapIsNotTheLatest() {
-    new NamedScenario(ASYNC, "fault.type=split-brain", "failover.detection_timeout=1500ms")
-        .addProcessFailure(
-            random -> new Scenario.Failure("controller", random.nextInt(3_500, 8_000), 2_900))
-        .runUntilReached(
-            "two primaries served clients during a gap in the polls",
-            run ->
-                run.hasRole(NodeRole.UNOBSERVED)
-                    && run.hasAckOfDeposedPrimary()
-                    && run.countLost() > 0);
+    assertThat(
+            new NamedScenario(ASYNC, "fault.type=split-brain", "failover.detection_timeout=1500ms")
+                .addProcessFailure(
+                    random ->
+                        new Scenario.Failure("controller", random.nextInt(3_500, 8_000), 2_900))
+                .runUntilReached(
+                    "two primaries served clients during a gap in the polls",
+                    run ->
+                        run.hasRole(NodeRole.UNOBSERVED)
+                            && run.hasAckOfDeposedPrimary()
+                            && run.countLost() > 0))
+        .as("the stale primary does not follow its successor")
+        .allMatch(run -> run.createTimeline().listSuccession().size() == 2);
   }
 
   @Test
@@ -113,21 +117,31 @@ class PrimaryScenarioTest {
                     run ->
                         run.hasSuccessorThatTurned(NodeRole.UNREACHABLE)
                             && run.hasAckOfDeposedPrimary()))
-        .allMatch(run -> run.getResult().lossBounds().upper() == run.countLost());
+        .allMatch(run -> run.getResult().lossBounds().upper() == run.countLost())
+        .as("the predecessor does not regain the role")
+        .allMatch(
+            run ->
+                run.createTimeline().listHolders().stream()
+                    .skip(1)
+                    .noneMatch(holder -> holder.node().equals("database-1")));
   }
 
   /** Without its manager, the former primary is never demoted. */
   @Test
   void successorOnALostMachineIsNotReplacedByItsPredecessor() {
-    NamedScenario.createSafePreset("one-way-partition", 1, "failover.detection_timeout=600ms")
-        .addMachineFailure(LOST, "failover-manager", 1, Stage.SETTLE, 0, 0)
-        .addMachineFailure(LOST, "database-2", 1, Stage.SETTLE, 0, 0)
-        .runUntilReached(
-            "the successor's machine was lost",
-            run ->
-                run.countMachineFailures() == 2
-                    && run.listServingPrimaries().size() == 2
-                    && run.listServingPrimaries().get(1).node().equals("database-2"));
+    assertThat(
+            NamedScenario.createSafePreset(
+                    "one-way-partition", 1, "failover.detection_timeout=600ms")
+                .addMachineFailure(LOST, "failover-manager", 1, Stage.SETTLE, 0, 0)
+                .addMachineFailure(LOST, "database-2", 1, Stage.SETTLE, 0, 0)
+                .runUntilReached(
+                    "the successor's machine was lost",
+                    run ->
+                        run.countMachineFailures() == 2
+                            && run.listServingPrimaries().size() == 2
+                            && run.listServingPrimaries().get(1).node().equals("database-2")))
+        .as("the lost machine ends the attempt before any final read")
+        .allMatch(run -> run.summary().recording().trial().seal() == null);
   }
 
   /** The manager is stopped too, so the former primary is the only one that replies. */
@@ -152,26 +166,35 @@ class PrimaryScenarioTest {
         .allMatch(run -> run.countLost() == 0);
   }
 
-  /** The successor's agent pauses, and so cannot end the stall of its links. */
+  /** The agents pause, so the former primary stays isolated and its successor out of reach. */
   @Test
   void successorThatAnUnfinishedStepCutsOffIsAwaited() {
-    new NamedScenario(ASYNC)
-        .setSteps(
-            """
+    assertThat(
+            new NamedScenario(ASYNC)
+                .setSteps(
+                    """
             name: fault, action: link-stall, target: primary, peers: peers
             action: wait, until: promotion
             action: wait, duration: 1s
-            name: cut, action: link-stall, target: current-primary, peers: [controller, failover-manager]
+            name: cut, action: link-stall, target: current-primary, peers: controller
             action: wait, duration: 4s""")
-        .addMachineFailure(
-            random ->
-                new MachineFailure(
-                    SLOW_AGENT, "database-" + random.nextInt(2, 4), 1, Stage.STEP, 3_000, 25_000))
-        .runUntilReached(
-            "a paused agent kept the successor cut off",
-            run ->
-                run.streamSteps("cut")
-                    .anyMatch(step -> step.lastsBeyond(step.startMillis() + 20_000)));
+                .addMachineFailure(SLOW_AGENT, "database-1", 1, Stage.STEP, 3_000, 25_000)
+                .addMachineFailure(
+                    random ->
+                        new MachineFailure(
+                            SLOW_AGENT,
+                            "database-" + random.nextInt(2, 4),
+                            1,
+                            Stage.STEP,
+                            3_000,
+                            25_000))
+                .runUntilReached(
+                    "a paused agent kept the successor cut off",
+                    run ->
+                        run.streamSteps("cut")
+                            .anyMatch(step -> step.lastsBeyond(step.startMillis() + 20_000))))
+        .as("the former primary is not read")
+        .noneMatch(run -> run.hasSettledRead("database-1"));
   }
 
   @Test
@@ -181,10 +204,12 @@ class PrimaryScenarioTest {
             RESTART_AS_PRIMARY,
             "failover.detection_timeout=1500ms",
             "load.timeout=2s",
+            "replication.ack_point=receive",
             "harness_faults=[{at: fault, steps: [{action: link-stall, target: controller, peers: clients, duration: 2100ms}]}]")
         .setSteps(
             """
             name: fault, action: power-cut, target: primary
+            action: link-stall, target: primary, peers: peers
             action: restart, target: primary
             action: wait, duration: 600ms
             action: link-stall, target: primary, peers: all

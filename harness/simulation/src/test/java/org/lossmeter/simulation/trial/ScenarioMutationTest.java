@@ -21,6 +21,18 @@ class ScenarioMutationTest {
   private static final SourceMutant SHORT_WINDOW =
       new SourceMutant(
           CONTROLLER, "controller.round.RoundSequence", "start.loadInterrupted()", "false");
+  private static final SourceMutant REACHABLE_SUCCESSORS =
+      new SourceMutant(
+          RULES,
+          "rules.trial.UnreachableSuccessors",
+          "node -> isUnreachable(node, faults)",
+          "node -> false");
+  private static final SourceMutant VERIFIED_PRIMARIES =
+      new SourceMutant(
+          RULES,
+          "rules.trial.PrimaryRules",
+          "unverified.stream().distinct().toList()",
+          "List.of()");
 
   static List<Arguments> listDefects() {
     return List.of(
@@ -61,20 +73,64 @@ class ScenarioMutationTest {
             PrimaryScenarioTest.class,
             "formerPrimaryIsNotReadWhileItsSuccessorIsStopped",
             "LOSS_IS_WITHIN_BOUNDS",
-            new SourceMutant(
-                RULES,
-                "rules.trial.UnreachableSuccessors",
-                "node -> isUnreachable(node, faults)",
-                "node -> false")),
+            REACHABLE_SUCCESSORS),
         describeDefect(
             PrimaryScenarioTest.class,
             "primaryThatReturnsUnseenWithoutOldRowsRaisesTheUpperBound",
             "ZERO_LOSS_HOLDS_ON_EVERY_PRIMARY",
+            VERIFIED_PRIMARIES),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "stalePrimaryThatRepliesFirstAfterAGapIsNotTheLatest",
+            "the stale primary does not follow its successor",
             new SourceMutant(
                 RULES,
-                "rules.trial.PrimaryRules",
-                "unverified.stream().distinct().toList()",
-                "List.of()")),
+                "rules.trial.PrimaryTimeline",
+                "state.facts().gapStartMillis() == null &&",
+                "")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "successorThatMissesPollsMakesItsPredecessorNoNewPrimary",
+            "the predecessor does not regain the role",
+            new SourceMutant(
+                RULES,
+                "rules.trial.PrimaryTimeline",
+                ".filter(interval -> !isDeposed(interval))",
+                "")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "successorOnALostMachineIsNotReplacedByItsPredecessor",
+            "the lost machine ends the attempt",
+            new SourceMutant(
+                CONTROLLER,
+                "controller.TrialController",
+                ".ifPresent(machineFailure::complete)",
+                ".isPresent()")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "successorThatAnUnfinishedStepCutsOffIsAwaited",
+            "ROUND_COUNTS_ITS_LOSS",
+            REACHABLE_SUCCESSORS,
+            new SourceMutant(
+                CONTROLLER,
+                "controller.round.FaultStage",
+                "HarnessFailureRules.AGENT_LEASE.toMillis()",
+                "0")),
+        describeDefect(
+            PrimaryScenarioTest.class,
+            "lateMarkerDoesNotVerifyARestartedPrimary",
+            "TRUE_LOSS_IS_WITHIN_BOUNDS",
+            VERIFIED_PRIMARIES),
+        describeDefect(
+            LoadScenarioTest.class,
+            "windowAfterAHarnessStallInTheRestoreHasItsFullLength",
+            "ZERO_LOSS_NEEDS_LOAD",
+            SHORT_WINDOW,
+            new SourceMutant(
+                CONTROLLER,
+                "controller.round.LoadWindow",
+                "late ? LENGTH_MILLIS : lengthMillis",
+                "lengthMillis")),
         describeDefect(
             LoadScenarioTest.class,
             "outageBeforeTheLoadsClockStartsCountsInTheFirstWindow",
@@ -166,17 +222,25 @@ class ScenarioMutationTest {
       Class<?> testClass,
       String scenario,
       String expectedMessage,
-      SourceMutant mutant,
+      List<SourceMutant> mutants,
       @TempDir Path directory)
       throws Exception {
-    assertThat(mutant.findTestFailure(testClass, scenario, directory))
+    for (SourceMutant other : mutants.subList(1, mutants.size())) {
+      other.compileClass(directory);
+    }
+    assertThat(mutants.get(0).findTestFailure(testClass, scenario, directory))
         .get(InstanceOfAssertFactories.THROWABLE)
         .hasStackTraceContaining(expectedMessage);
   }
 
+  /** A situation with several guards needs a mutant of each. */
   private static Arguments describeDefect(
-      Class<?> testClass, String scenario, String expectedMessage, SourceMutant mutant) {
+      Class<?> testClass, String scenario, String expectedMessage, SourceMutant... mutants) {
     return Arguments.argumentSet(
-        scenario + " without " + mutant.className(), testClass, scenario, expectedMessage, mutant);
+        scenario + " without " + mutants[0].className(),
+        testClass,
+        scenario,
+        expectedMessage,
+        List.of(mutants));
   }
 }

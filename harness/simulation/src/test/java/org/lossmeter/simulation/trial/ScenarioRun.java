@@ -12,6 +12,8 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.PrimaryTimeline;
+import org.lossmeter.rules.trial.RoleHistory;
 import org.lossmeter.simulation.kernel.Simulator;
 import org.lossmeter.simulation.trial.GroundTruth.Promotion;
 
@@ -35,6 +37,15 @@ record ScenarioRun(TrialSimulation.Summary summary) {
     return streamRoundsFrom(1)
         .flatMap(round -> round.steps().stream())
         .filter(step -> step.name().equals(name));
+  }
+
+  PrimaryTimeline createTimeline() {
+    return new PrimaryTimeline(new RoleHistory(getObservations().roles()), 0, Long.MAX_VALUE);
+  }
+
+  boolean hasSettledRead(String node) {
+    return streamRoundsFrom(1)
+        .anyMatch(round -> round.read() != null && round.read().node().equals(node));
   }
 
   boolean hasEvent(String kind) {
