@@ -195,7 +195,19 @@ public record HarnessFailureRules(
     return round.read() == null
         && round.effectsEndMillis() != null
         && millis - round.effectsEndMillis() >= deadlineMillis
-        && history.listPrimaries(millis).size() != 1;
+        && history.listPrimaries(millis).size() != 1
+        && !wasPrimaryOnlySilent(history, millis);
+  }
+
+  /** A paused machine hides its primary, which is still the only one when it replies again. */
+  private static boolean wasPrimaryOnlySilent(RoleHistory history, long millis) {
+    return history.listPrimaries(millis).isEmpty()
+        && history.listStates(millis, Long.MAX_VALUE).stream()
+            .filter(state -> !state.primaries().isEmpty())
+            .findFirst()
+            .flatMap(RoleHistory.State::findSolePrimary)
+            .filter(primary -> history.findLastPrimary(millis).equals(Optional.of(primary)))
+            .isPresent();
   }
 
   /** No node of an attached cluster shares a machine with the agent that the placement names. */

@@ -16,7 +16,9 @@ import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.recording.observation.UnplannedFault.Kind;
@@ -115,6 +117,25 @@ class HarnessFailureRulesTest {
             });
 
     assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+  }
+
+  /** The machines pause from 10 s to 40 s, and one fails just before the next reply. */
+  @ParameterizedTest
+  @CsvSource({"database-2, 2, false", "database-2, 3, true", "database-3, 3, true"})
+  void silenceOfAPrimaryThatKeepsItsRoleIsNoMissedFailover(
+      String node, long term, boolean expected) {
+    RoleHistory history =
+        new RoleHistory(
+            List.of(
+                new RoleObservation(
+                    5_000, "database-2", NodeRole.PRIMARY, 2, "process", null, false),
+                RoleObservation.ofRole(10_000, "database-2", NodeRole.UNREACHABLE),
+                new RoleObservation(40_002, node, NodeRole.PRIMARY, term, "process", null, false)));
+
+    assertThat(
+            HarnessFailureRules.hadMissedFailover(
+                history, RoundObservation.NONE.withEffectsEndMillis(3_000L), 30_000, 40_000))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
