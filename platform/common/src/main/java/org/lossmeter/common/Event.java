@@ -29,9 +29,23 @@ public record Event(String source, String kind, String node, Map<String, String>
   }
 
   public Event withMillis(long millis) {
-    Map<String, String> timed = new TreeMap<>(details);
-    timed.put(MILLIS, Long.toString(millis));
-    return new Event(source, kind, node, timed);
+    return withNumber(MILLIS, millis);
+  }
+
+  /**
+   * Returns the start of an agent's pause, and otherwise the event's time. The load's clock can
+   * omit a part of the pause, so its length does not give its start.
+   */
+  public long readStartMillis() {
+    return readNumber(
+        EventKinds.PAUSE_START_MILLIS,
+        readNumber(MILLIS, 0) - readNumber(EventKinds.PAUSE_MILLIS, 0));
+  }
+
+  public Event withNumber(String key, long value) {
+    Map<String, String> changed = new TreeMap<>(details);
+    changed.put(key, Long.toString(value));
+    return new Event(source, kind, node, changed);
   }
 
   /** Adds {@code offsetMillis} to the event's time, if it has one. */

@@ -52,6 +52,9 @@ public final class EventKinds {
 
   public static final String PAUSE_MILLIS = "pause_millis";
 
+  /** When an {@link #AGENT_PAUSED} began, on the load's clock. The controller adds it. */
+  public static final String PAUSE_START_MILLIS = "pause_start_millis";
+
   /**
    * The agent of a worker or the built-in manager did not return its events after this time, or any
    * if there is no time.

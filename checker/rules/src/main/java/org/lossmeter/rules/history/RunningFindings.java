@@ -25,8 +25,8 @@ import org.lossmeter.rules.trial.RoundWindow;
  * The checker's result on the segments of a running attempt. A new segment costs the same in every
  * round, because only its round and the previous one are judged. The restore between the two makes
  * every node reply, so no later observation concerns an earlier round. Each read accounts for the
- * older rows by their count. Only if one of those returns or is duplicated are all rounds judged
- * again. Not thread-safe.
+ * older rows by their count. Only if one of those returns, disappears or is duplicated are all
+ * rounds judged again. Not thread-safe.
  */
 public final class RunningFindings {
   private final List<SegmentId> judgedIds = new ArrayList<>();
@@ -110,7 +110,10 @@ public final class RunningFindings {
     return findings;
   }
 
-  /** An anomaly belongs to the round of its write, however much later a read shows it. */
+  /**
+   * An anomaly belongs to the round of its write, however much later a read shows it. A row that
+   * disappears can refute the proof of an earlier primary.
+   */
   private List<RoundFindings> listOlderChanges(SegmentSource segments, int number, int endNumber) {
     return new RoundWindow(SegmentJoin.joinRounds(segments, 1, number), 0)
         .listFindings().stream()

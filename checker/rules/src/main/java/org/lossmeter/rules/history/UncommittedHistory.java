@@ -106,7 +106,9 @@ public final class UncommittedHistory {
 
   private static Event omitTime(Event event) {
     Map<String, String> details = new TreeMap<>(event.details());
-    details.keySet().removeAll(List.of(Event.MILLIS, COLLECTION_MILLIS));
+    details
+        .keySet()
+        .removeAll(List.of(Event.MILLIS, EventKinds.PAUSE_START_MILLIS, COLLECTION_MILLIS));
     return new Event(event.source(), event.kind(), event.node(), details);
   }
 }

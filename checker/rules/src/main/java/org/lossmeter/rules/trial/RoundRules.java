@@ -75,20 +75,10 @@ public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
     for (Event event : rounds.agentPauses) {
       long resumeMillis = event.readNumber(Event.MILLIS, 0);
       long pauseMillis = event.readNumber(EventKinds.PAUSE_MILLIS, 0);
-      if (resumeMillis > faultMillis && findPauseStart(resumeMillis, pauseMillis) < endMillis) {
+      if (resumeMillis > faultMillis && event.readStartMillis() < endMillis) {
         reasons.add(ReasonDetail.AGENT_PAUSED, event.node(), pauseMillis);
       }
     }
-  }
-
-  /**
-   * The load's clock omits the time of an unmeasured gap, so a pause ends up too early before one.
-   */
-  private long findPauseStart(long resumeMillis, long pauseMillis) {
-    return rounds.observations.roles().stream()
-        .filter(role -> role.unmeasured() && role.millis() <= resumeMillis)
-        .mapToLong(RoleObservation::millis)
-        .reduce(resumeMillis - pauseMillis, Math::max);
   }
 
   private boolean wasDescribed(String node) {

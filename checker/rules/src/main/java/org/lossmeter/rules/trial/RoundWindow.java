@@ -15,7 +15,7 @@ public final class RoundWindow {
   private final List<RoundFindings> findings;
   private final List<IdentitySet> absentByRound;
   private final List<IdentitySet> sentByRound;
-  private final boolean olderRowReturned;
+  private final boolean olderRowChanged;
 
   /**
    * {@code presentAckCount} acks were present at the end of the first round of {@code recording},
@@ -29,10 +29,16 @@ public final class RoundWindow {
     IdentitySet present = classes.getIdentities(WriteClass.PRESENT);
     absentByRound = rounds.splitByRound(acks.subtract(present));
     sentByRound = rounds.splitBySendingRound(acks);
-    olderRowReturned =
+    olderRowChanged =
         rounds.reads.stream()
             .filter(read -> read.round() > 2)
-            .map(read -> read.rows().state().valid().union(read.rows().findDuplicates()))
+            .map(
+                read ->
+                    IdentitySet.unionAll(
+                        List.of(
+                            read.rows().state().valid(),
+                            read.rows().findDuplicates(),
+                            read.rows().missing())))
             .anyMatch(rows -> !rounds.splitBySendingRound(rows).get(0).isEmpty());
     long olderAckCount = Math.max(0, presentAckCount - countSentAcks(1));
     findings = Reconciler.listRoundFindings(rounds, classes, olderAckCount);
@@ -43,10 +49,11 @@ public final class RoundWindow {
   }
 
   /**
-   * Returns whether a read after round 2 has a new or duplicate row of round 1 or an earlier one.
+   * Returns whether a read after round 2 has a new, duplicate or missing row of round 1 or an
+   * earlier one.
    */
   public boolean hasOlderRow() {
-    return olderRowReturned;
+    return olderRowChanged;
   }
 
   /** Returns the acks that round {@code number} is the first to lack. */

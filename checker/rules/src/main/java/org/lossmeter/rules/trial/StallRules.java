@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -104,7 +103,7 @@ record StallRules(RoundObservation round, List<RoleObservation> roles, List<Even
               long resumeMillis = event.readNumber(Event.MILLIS, 0);
               return new Stall(
                   "the agent of " + event.node() + " paused",
-                  resumeMillis - event.readNumber(EventKinds.PAUSE_MILLIS, 0),
+                  event.readStartMillis(),
                   resumeMillis);
             });
   }

@@ -77,9 +77,10 @@ class RunningFindingsTest {
     List<RoundFindings> changed =
         addSegment(history.closeRound(SyntheticHistory.createRange(5, 6), new IdentitySet()));
 
-    assertThat(changed.get(1).number()).isEqualTo(31);
-    assertThat(changed.get(1).lostWrites()).containsExactly(new IdentityRange(1, 5, 6));
-    assertThat(changed.get(1).reasons()).containsExactly(Reason.ANOMALY);
+    assertThat(changed).extracting(RoundFindings::number).containsExactly(1, 30, 31);
+    assertThat(changed.get(0)).as("judged again").isEqualTo(segments.listFindings().get(0));
+    assertThat(changed.get(2).lostWrites()).containsExactly(new IdentityRange(1, 5, 6));
+    assertThat(changed.get(2).reasons()).containsExactly(Reason.ANOMALY);
     assertSameBoundsAsWholeHistory(2);
   }
 

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
@@ -80,7 +81,15 @@ final class MachineClock {
     if (!event.details().containsKey(Event.MILLIS)) {
       return event;
     }
-    long millis = event.readNumber(Event.MILLIS, 0);
+    Event converted = event.withMillis(convertMillis(event.readNumber(Event.MILLIS, 0), origin));
+    return event.kind().equals(EventKinds.AGENT_PAUSED)
+        ? converted.withNumber(
+            EventKinds.PAUSE_START_MILLIS, convertMillis(event.readStartMillis(), origin))
+        : converted;
+  }
+
+  private long convertMillis(long millisFromOrigin, Uptime origin) {
+    long millis = millisFromOrigin;
     long uptimeMillis = origin.millis() + millis;
     long maxMillis = Long.MAX_VALUE;
     for (Map.Entry<Long, Uptime> offset : originByStartMillis.descendingMap().entrySet()) {
@@ -92,7 +101,7 @@ final class MachineClock {
         maxMillis = offset.getKey() - 1;
       }
     }
-    return event.withMillis(millis);
+    return millis;
   }
 
   /** Returns the start of the first controller without an accurate sample, or the maximum. */

@@ -109,14 +109,7 @@ record SegmentBuilder(
                     ? event.withMillis(Math.max(startMillis, event.readNumber(Event.MILLIS, 0)))
                     : event)
         .filter(event -> event.readNumber(Event.MILLIS, 0) >= startMillis)
-        // A pause is dated by its end.
-        .filter(
-            event ->
-                event.readNumber(Event.MILLIS, 0)
-                        - (event.kind().equals(EventKinds.AGENT_PAUSED)
-                            ? event.readNumber(EventKinds.PAUSE_MILLIS, 0)
-                            : 0)
-                    <= endMillis)
+        .filter(event -> event.readStartMillis() <= endMillis)
         .toList();
   }
 

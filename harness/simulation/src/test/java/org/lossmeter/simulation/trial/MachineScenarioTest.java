@@ -18,6 +18,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -173,11 +174,31 @@ class MachineScenarioTest {
   /** The stopped workers cannot tell the successor how long no controller ran. */
   @Test
   void pauseAfterTheLoadIsDatedInNoEarlierRound() {
-    NamedScenario.createSafePreset("kill-9", 4)
+    assertThat(
+            NamedScenario.createSafePreset("kill-9", 4)
+                .setLayout(Layout.COMPACT)
+                .addMachineFailure(SLOW_AGENT, "controller", 4, Stage.LOAD_END, 23, 21_000)
+                .runUntilReached(
+                    "a successor took over after the workers had stopped",
+                    run ->
+                        run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasRole(NodeRole.UNOBSERVED)))
+        .as("the gap is recorded as unmeasured")
+        .allMatch(
+            run -> run.getObservations().roles().stream().anyMatch(RoleObservation::unmeasured));
+  }
+
+  /** The pause begins and ends in the time that the successor's clock omits. */
+  @Test
+  void pauseThatATakeoverOmitsIsDatedInNoEarlierRound() {
+    new NamedScenario("fault.count=4", "load.duration=13s")
+        .setSteps(
+            """
+            action: snapshot, target: databases
+            name: fault, action: signal, signal: kill, target: primary""")
         .setLayout(Layout.COMPACT)
-        .addMachineFailure(SLOW_AGENT, "controller", 4, Stage.LOAD_END, 23, 21_000)
+        .addMachineFailure(SILENT, "controller", 4, Stage.STEP, 0, 17_880)
         .runUntilReached(
-            "a successor took over after the workers had stopped",
+            "a successor took over during the pause",
             run -> run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasRole(NodeRole.UNOBSERVED));
   }
 

@@ -175,8 +175,17 @@ class ScenarioMutationTest {
                 "false")),
         describeDefect(
             MachineScenarioTest.class,
-            "pauseAfterTheLoadIsDatedInNoEarlierRound",
+            "pauseThatATakeoverOmitsIsDatedInNoEarlierRound",
             "FAILURE_KEEPS_EARLIER_VERDICTS",
+            new SourceMutant(
+                CONTROLLER,
+                "controller.agents.MachineClock",
+                "event.kind().equals(EventKinds.AGENT_PAUSED)",
+                "false")),
+        describeDefect(
+            MachineScenarioTest.class,
+            "pauseAfterTheLoadIsDatedInNoEarlierRound",
+            "the gap is recorded as unmeasured",
             new SourceMutant(
                 CONTROLLER,
                 "controller.load.LoadStart",
