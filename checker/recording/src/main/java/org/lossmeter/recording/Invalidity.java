@@ -21,6 +21,7 @@ import org.lossmeter.common.SnakeCaseLabeled;
  * @param firstDisturbedRound the first round that was read after a machine failed, if known
  * @param disturbedRounds the rounds that were read although a machine had failed in them
  * @param collectedRounds the closed rounds that the coordinator had when it ended the attempt
+ * @param unrestoredRound the round whose restore was due and had not finished, if known
  */
 @RecordBuilder
 public record Invalidity(
@@ -33,7 +34,8 @@ public record Invalidity(
     @Nullable Integer firstDisturbedRound,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Integer> disturbedRounds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer collectedRounds)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer collectedRounds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer unrestoredRound)
     implements InvalidityBuilder.With {
   /** An observed event in the harness that ended an attempt, whatever the database did. */
   public enum Cause implements SnakeCaseLabeled {
@@ -55,7 +57,7 @@ public record Invalidity(
   }
 
   public Invalidity(Reason reason, String detail) {
-    this(reason, detail, null, false, false, false, null, List.of(), null);
+    this(reason, detail, null, false, false, false, null, List.of(), null, null);
   }
 
   /** Describes a seal that is missing, or whose quorum gap is too long. */

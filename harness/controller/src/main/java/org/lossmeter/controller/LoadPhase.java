@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.async.LoadClock;
@@ -84,6 +85,10 @@ final class LoadPhase {
 
   List<RoundObservation> listFinishedRounds() {
     return rounds.listFinishedRounds();
+  }
+
+  @Nullable Integer findUnrestoredRound() {
+    return rounds.findUnrestoredRound();
   }
 
   boolean hasFaultBegun() {

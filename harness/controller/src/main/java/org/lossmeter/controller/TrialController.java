@@ -99,7 +99,10 @@ public final class TrialController {
 
   private AttemptProgress finishAttempt(Optional<Invalidity> abort) {
     if (abort.isPresent()) {
-      Invalidity invalidity = createFailureRules().addDisturbedRounds(abort.get());
+      Invalidity invalidity =
+          createFailureRules()
+              .addDisturbedRounds(abort.get())
+              .withUnrestoredRound(loadPhase == null ? null : loadPhase.findUnrestoredRound());
       context.progress().abortAttempt(isBeforeFault() ? invalidity.markBeforeFault() : invalidity);
     } else {
       metrics.endPhase("recording");

@@ -27,18 +27,21 @@ final class KeptRounds {
   }
 
   /**
-   * A continuation repeats a round that the failure disturbed, or whose segment came too late to
-   * plan with. A round that found a loss counts in any case.
+   * A continuation repeats a round that the failure disturbed, whose segment came too late to plan
+   * with, or whose restore may have found damage that it never reported. A round that found a loss
+   * counts in any case.
    */
   static List<Round> selectRounds(Rounds rounds, Invalidity invalidity, List<Round> judged) {
-    int collectedCount =
-        Objects.requireNonNullElse(invalidity.collectedRounds(), Integer.MAX_VALUE);
+    int lastNumber =
+        Math.min(
+            Objects.requireNonNullElse(invalidity.collectedRounds(), Integer.MAX_VALUE),
+            Objects.requireNonNullElse(invalidity.unrestoredRound(), Integer.MAX_VALUE) - 1);
     return judged.stream()
         .filter(round -> rounds.isFinished(round.number()))
         .filter(
             round ->
                 round.verdict() == Verdict.LOSS
-                    || !(round.number() > collectedCount
+                    || !(round.number() > lastNumber
                         || invalidity.hasDisturbedRound(round.number())
                         || lacksEvents(rounds, round.number())))
         .toList();

@@ -116,6 +116,13 @@ public final class RoundSequence {
     }
   }
 
+  /** Returns the last finished round if its restore is due or under way, and otherwise null. */
+  public @Nullable Integer findUnrestoredRound() {
+    return restored == null && finishedRounds.size() < context.plan().settings().fault().count()
+        ? finishedRounds.size()
+        : null;
+  }
+
   /** Returns whether this controller or an earlier one may have injected a step. */
   public boolean hasFaultBegun() {
     return !finishedRounds.isEmpty() || firstRound.hasFaultBegun();

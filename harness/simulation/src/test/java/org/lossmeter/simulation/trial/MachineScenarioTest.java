@@ -202,6 +202,21 @@ class MachineScenarioTest {
             run -> run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasRole(NodeRole.UNOBSERVED));
   }
 
+  /** The damage that the machine's own restore finds is lost with it. */
+  @Test
+  void roundWhoseRestoreALostMachineInterruptsIsRepeated() {
+    assertThat(
+            NamedScenario.createSafePreset("kill-9", 3)
+                .addMachineFailure(LOST, "database-3", 2, Stage.RESTORE, 0, 0)
+                .runUntilReached(
+                    "the machine was lost after the read of round 2",
+                    run ->
+                        run.getResult().roundFindings().stream()
+                            .anyMatch(round -> round.number() == 2 && round.finished())))
+        .as("only the restored round is kept")
+        .allMatch(run -> run.getResult().keptRounds().size() == 1);
+  }
+
   @Test
   void lossOfTheWorkersEventsChangesNoFinishedRound() {
     NamedScenario.createSafePreset(

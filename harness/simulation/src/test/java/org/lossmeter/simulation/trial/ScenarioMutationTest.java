@@ -175,6 +175,12 @@ class ScenarioMutationTest {
                 "false")),
         describeDefect(
             MachineScenarioTest.class,
+            "roundWhoseRestoreALostMachineInterruptsIsRepeated",
+            "only the restored round is kept",
+            new SourceMutant(
+                CONTROLLER, "controller.LoadPhase", "rounds.findUnrestoredRound()", "null")),
+        describeDefect(
+            MachineScenarioTest.class,
             "pauseThatATakeoverOmitsIsDatedInNoEarlierRound",
             "FAILURE_KEEPS_EARLIER_VERDICTS",
             new SourceMutant(
