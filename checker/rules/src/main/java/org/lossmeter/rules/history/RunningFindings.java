@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Recording;
@@ -98,13 +97,12 @@ public final class RunningFindings {
               - absent.getCardinality());
     }
     List<RoundFindings> findings =
-        window.listFindings().stream()
-            .map(round -> round.withNumber(round.number() + offset))
-            .filter(round -> round.number() >= firstJudged)
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (window.hasOlderRow()) {
-      findings.addAll(listOlderChanges(segments, number, firstJudged));
-    }
+        window.hasOlderRow()
+            ? judgeAllRounds(segments, number, firstJudged)
+            : window.listFindings().stream()
+                .map(round -> round.withNumber(round.number() + offset))
+                .filter(round -> round.number() >= firstJudged)
+                .toList();
     findingsByRound.tailMap(firstJudged).clear();
     findings.forEach(round -> findingsByRound.put(round.number(), round.omitLostWrites()));
     return findings;
@@ -112,13 +110,16 @@ public final class RunningFindings {
 
   /**
    * An anomaly belongs to the round of its write, however much later a read shows it. A row that
-   * disappears can refute the proof of an earlier primary.
+   * disappears can refute the proof of an earlier primary. Omits the unchanged rounds before {@code
+   * firstJudged}.
    */
-  private List<RoundFindings> listOlderChanges(SegmentSource segments, int number, int endNumber) {
+  private List<RoundFindings> judgeAllRounds(SegmentSource segments, int number, int firstJudged) {
     return new RoundWindow(SegmentJoin.joinRounds(segments, 1, number), 0)
         .listFindings().stream()
-            .filter(round -> round.number() < endNumber)
-            .filter(round -> !round.omitLostWrites().equals(findingsByRound.get(round.number())))
+            .filter(
+                round ->
+                    round.number() >= firstJudged
+                        || !round.omitLostWrites().equals(findingsByRound.get(round.number())))
             .toList();
   }
 

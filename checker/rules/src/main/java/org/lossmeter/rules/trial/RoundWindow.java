@@ -30,16 +30,11 @@ public final class RoundWindow {
     absentByRound = rounds.splitByRound(acks.subtract(present));
     sentByRound = rounds.splitBySendingRound(acks);
     olderRowChanged =
-        rounds.reads.stream()
-            .filter(read -> read.round() > 2)
-            .map(
-                read ->
-                    IdentitySet.unionAll(
-                        List.of(
-                            read.rows().state().valid(),
-                            read.rows().findDuplicates(),
-                            read.rows().missing())))
-            .anyMatch(rows -> !rounds.splitBySendingRound(rows).get(0).isEmpty());
+        rounds.reads.stream().anyMatch(read -> read.round() > 1 && !read.rows().missing().isEmpty())
+            || rounds.reads.stream()
+                .filter(read -> read.round() > 2)
+                .map(read -> read.rows().state().valid().union(read.rows().findDuplicates()))
+                .anyMatch(rows -> !rounds.splitBySendingRound(rows).get(0).isEmpty());
     long olderAckCount = Math.max(0, presentAckCount - countSentAcks(1));
     findings = Reconciler.listRoundFindings(rounds, classes, olderAckCount);
   }
@@ -49,8 +44,8 @@ public final class RoundWindow {
   }
 
   /**
-   * Returns whether a read after round 2 has a new, duplicate or missing row of round 1 or an
-   * earlier one.
+   * Returns whether a read after round 1 lacks a verified row, or one after round 2 has a new or
+   * duplicate row of round 1 or an earlier one.
    */
   public boolean hasOlderRow() {
     return olderRowChanged;
