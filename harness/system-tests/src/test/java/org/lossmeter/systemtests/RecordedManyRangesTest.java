@@ -56,6 +56,10 @@ class RecordedManyRangesTest {
             JavaCommands.buildCommand(
                 new LaunchCommand.JavaMain(mainClass.getName(), HEAP_MIB, HEAP_MIB),
                 JitMode.QUICK));
+    int classPathIndex = command.indexOf("-cp") + 1;
+    command.set(classPathIndex, ProcessClassPath.appendTestClasses(command.get(classPathIndex)));
+    // A list that names a class from a directory would make the archive's dump fail.
+    command.removeIf(option -> option.startsWith("-XX:DumpLoadedClassList"));
     command.addAll(List.of(arguments));
     Path output = directory.resolve("output.log");
     Process process =
