@@ -50,6 +50,11 @@
 
   <properties>
     <excludedGroups>extended</excludedGroups>
+    <!-- Each module's tests follow one of these flags, so that separate builds can share the work. -->
+    <skipModuleTests>false</skipModuleTests>
+    <skipSimulations>false</skipSimulations>
+    <skipSystemTests>false</skipSystemTests>
+    <skipTests>${skipModuleTests}</skipTests>
     <!-- A module whose tests mostly wait for processes sets tests.concurrent. -->
     <tests.concurrent>false</tests.concurrent>
     <tests.perCore>0.2</tests.perCore>

@@ -10,6 +10,10 @@
   <artifactId>lossmeter-oracle</artifactId>
   <description>Checks trials against a wire tap and a dump. Uses no class of another module.</description>
 
+  <properties>
+    <skipTests>${skipSystemTests}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -12,6 +12,7 @@
   <description>Seeded simulations of the ledger, the built-in database, trials and campaigns. Tests only.</description>
 
   <properties>
+    <skipTests>${skipSimulations}</skipTests>
     <tests.concurrent>true</tests.concurrent>
     <!-- Also limits the threads that run seeds, which leaves cores to the adapters' tests. -->
     <tests.perCore>0.5</tests.perCore>

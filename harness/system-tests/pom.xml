@@ -12,6 +12,7 @@
   <description>Architecture tests and tests that run real processes.</description>
 
   <properties>
+    <skipTests>${skipSystemTests}</skipTests>
     <tests.concurrent>true</tests.concurrent>
     <!-- A trial is a dozen JVMs, which use about one core on average and several while they start. -->
     <tests.perCore>0.375</tests.perCore>
@@ -27,6 +28,11 @@
     <dependency>
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
