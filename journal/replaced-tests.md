@@ -222,3 +222,23 @@ The same model read the changed and removed lines of all tests and of the oracle
 | `HostBlockingTest`, the row with link faults | Weaker in evidence. `DialerTest` shows the relay's reset on a socket, but no test pauses a real MySQL server behind the relay |
 | The oracle's `ClassificationCheck` | As strict for complete recordings. For kept rounds, which it did not check before, it omits each client's writes after the last recorded one |
 | `SeveralFleetsTest`, `UntilAnswerTest` | As strict: no assertion changed. Each fleet has its own inventory file, because a running campaign follows edits. The simulated controller records its fault before it publishes a round, as the real one does |
+
+## Leases, migrations, the options' digest and the order of a power cut
+
+A model that had written none of these changes read the bodies of the old tests at 9ec20dd8 and of their replacements.
+
+| Old test | Verdict |
+|---|---|
+| `ClusterLeaseTest`: a live agent cleans up without its coordinator (two tests) | Lost, and restored as `ClusterOwnerTest.deadCoordinatorsAttemptIsCleanedUpAndItsReservationExpires`. The replacements reached a clean-up only by a stop, a shutdown or a restart, so the contact timeout had no test |
+| `ClusterLeaseTest`: one clean-up per stop, a busy cluster, a reboot, a stale request, a restart | As strict. Unreachable nodes are stricter, because an expected failure became an assertion. A restart now ends the attempt, as the changelog says |
+| `ClusterLeaseTest` and `ClusterLeasesTest`: renewals, approvals and expiry | Gone with the leases. A replaced owner that was only paused can run hooks, which a lease prevented; the manual states that limit |
+| `ClusterLeasesTest.agentWithoutALeaseDelaysNoAttempt`, `runEndsWithItsDeferredCleanups` | Weaker, and restored in `ClusterOwnersTest`: another agent than the owner is lost during a run, the owner's clean-up is still pending at the end, and a run without an attempt assigns nothing |
+| `ClusterLeasesTest`: lost, removed and returning holders, a failing stop | Stricter: a lost owner is awaited without a limit |
+| `Format2TrialTest`, `Format3Test`: altered results and counts | Stricter. All 26 altered fields remain, and the 50 recordings are compared with 0.3.0's counts |
+| `Format2TrialTest.intermediateReadsAllowNoOtherClassification` | Justified. It added a top-level `new_primary`, which format 2 does not have. `verify` now ignores that field, and the test alters the round's |
+| `Format3Test`: a campaign's `loss_bounds`, bounds altered in every entry, the correction of a split profile | Lost, and restored in `LegacyCampaignTest`. All three pass |
+| The tests of corrected verdicts and causes, in `Format3Test`, `VerificationTest` and the rules | Gone on purpose: old evidence is not judged again. So a format 2 trial whose `early_end` names a failed read or restore is unresolved only if its stored reasons say so |
+| `ComparisonTest.keepsTheDigestIfOnlyTheOrderOfTheOptionsChanged` (791b63b1) | Justified. The old input reordered two values of one option, which changes the effective one. `namesAnOptionWhoseValuesWereReorderedBesideAnotherChange` requires that it is named, and the assertion is unchanged |
+| `PowerCutOrderTest` | Restored: the three delayed survivors and the dead replica, with the assertions of the other inputs. All pass |
+
+The fix of [`cluster-lock-race`](bugs/cluster-lock-race.md) came from the same model. Its test now asks `reserveCluster` instead of `assignCluster`.

@@ -124,6 +124,49 @@ class LegacyCampaignTest {
         .hasSize(1);
   }
 
+  @Test
+  void verifyDetectsBoundsThatWereAlteredInEveryEntry() throws IOException {
+    PathUtils.copyDirectory(FIXTURES.resolve("format-3-campaign"), directory);
+    Path file = directory.resolve(CampaignFiles.CAMPAIGN_JSON);
+    JsonNode campaign = readJson(file);
+    for (JsonNode bounds : campaign.findValues("loss_bounds")) {
+      if (bounds.path("lower").asLong() > 1) {
+        ((ObjectNode) bounds).put("lower", 1).put("upper", 1);
+      }
+    }
+    Files.write(file, Json.toIndentedBytes(campaign));
+
+    assertThat(Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems())
+        .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7})
+  void keepsItsLossBounds(int formatVersion) throws IOException {
+    Path campaign = FIXTURES.resolve("format-" + formatVersion + "-campaign");
+    JsonNode stored = readJson(campaign.resolve(CampaignFiles.CAMPAIGN_JSON));
+
+    JsonNode current = Json.fromBytes(Json.toBytes(CampaignFiles.read(campaign)), JsonNode.class);
+
+    for (String field : List.of("trials", "totals")) {
+      assertThat(current.get(field).findValues("loss_bounds"))
+          .isNotEmpty()
+          .isEqualTo(stored.get(field).findValues("loss_bounds"));
+    }
+  }
+
+  @Test
+  void correctionOfMergedVariantsNamesOnlyTheirProfile() throws IOException {
+    Path campaign = FIXTURES.resolve("format-4-split-profile");
+
+    assertThat(
+            String.join(
+                "\n",
+                Verification.verifyCampaign(campaign, CampaignFiles.read(campaign)).corrections()))
+        .contains("profile cache is no (stored: not_yet, and in another variant no)")
+        .doesNotContain("answer for profile safe", "unknown");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"format-3-corrected/unplanned-loss", "format-4-split-profile"})
   void campaignOfACorrectedRuleVerifies(String fixture) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,10 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.settings.Action;
 
 class PowerCutOrderTest {
+  private static final String CUT_WITH_SURVIVOR =
+      "{name: fault, action: power-cut, targets: [database-1, database-2]}";
+  private static final List<String> TARGETS = List.of("database-1", "database-2");
+
   /** Any earlier part would let replicas confirm, delay a survivor, or complete a running fsync. */
   @ParameterizedTest
   @CsvSource(
@@ -40,13 +45,32 @@ class PowerCutOrderTest {
 
     trial.runToRecording();
 
-    BoundStep firstPart = trial.agent.steps.get(0);
-    assertThat(firstPart.removesPower()).isTrue();
-    assertThat(firstPart.targets()).containsExactlyInAnyOrderElementsOf(expectedTargets);
-    assertThat(trial.agent.steps)
-        .anyMatch(part -> part.step().action() == Action.POWER_CUT)
-        .noneMatch(part -> part.step().action() == Action.DISK_STALL)
-        .allMatch(part -> expectedTargets.containsAll(part.targets()));
+    assertCutAtOneInstant(trial.agent.steps, expectedTargets);
+  }
+
+  /** Any time before the cut would let the survivor catch up. */
+  @ParameterizedTest
+  @CsvSource({"primary, database-3", "primary, replicas", "'database-1, database-2', database-3"})
+  void delayedSurvivorDoesNotChangeTheParts(String targets, String peers) {
+    String delay =
+        "{action: link-delay, delay: 2ms, targets: [" + targets + "], peers: " + peers + "}";
+    FakeTrial trial = createTrial("receive", delay, CUT_WITH_SURVIVOR);
+
+    trial.runToRecording();
+
+    List<BoundStep> parts = trial.agent.steps;
+    assertThat(parts.get(0).step().action()).isEqualTo(Action.LINK_DELAY);
+    assertCutAtOneInstant(parts.subList(1, parts.size()), TARGETS);
+  }
+
+  @Test
+  void deadReplicaDoesNotChangeTheParts() {
+    FakeTrial trial = createTrial("fsync", CUT_WITH_SURVIVOR);
+    trial.runAt(9_500, () -> trial.cluster.removeNode("database-3"));
+
+    trial.runToRecording();
+
+    assertCutAtOneInstant(trial.agent.steps, TARGETS);
   }
 
   /** The primary stays without power or links, which is no failure of the failover tool. */
@@ -66,5 +90,21 @@ class PowerCutOrderTest {
 
     assertThat(invalidity.reason()).isEqualTo(Reason.HARNESS_FAILED);
     assertThat(invalidity.cause()).isEqualTo(Invalidity.Cause.STEP_FAILED);
+  }
+
+  private static FakeTrial createTrial(String ackPoint, String... steps) {
+    return new FakeTrial(
+        "database.type=postgresql",
+        "replication.ack_point=" + ackPoint,
+        "fault.steps=" + List.of(steps));
+  }
+
+  private static void assertCutAtOneInstant(List<BoundStep> parts, List<String> expectedTargets) {
+    assertThat(parts.get(0).removesPower()).isTrue();
+    assertThat(parts.get(0).targets()).containsExactlyInAnyOrderElementsOf(expectedTargets);
+    assertThat(parts)
+        .anyMatch(part -> part.step().action() == Action.POWER_CUT)
+        .noneMatch(part -> part.step().action() == Action.DISK_STALL)
+        .allMatch(part -> expectedTargets.containsAll(part.targets()));
   }
 }
