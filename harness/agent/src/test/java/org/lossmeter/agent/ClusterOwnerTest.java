@@ -2,24 +2,27 @@ package org.lossmeter.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.agent.attempt.ClusterLock;
+import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.ClusterOwnership.Assignment;
@@ -83,9 +86,10 @@ class ClusterOwnerTest extends AgentFixture {
 
   @Test
   void stopCleansUpOnceAndReleasesTheLock() throws IOException {
-    assertThat(ClusterLock.isFree(nodes)).isFalse();
+    assertThat(reserveCluster(api)).isFalse();
 
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    assertThat(reserveCluster(api)).isTrue();
     assertThat(assignCluster()).isTrue();
     api.deleteAttempt(GENERATION, ATTEMPT_ID).join();
 
@@ -132,26 +136,49 @@ class ClusterOwnerTest extends AgentFixture {
     assertThat(hookLog).hasContent("fault");
   }
 
-  /** An assignment only probes the lock, which the attempt takes later. */
   @Test
   void onlyOneOfTwoWaitingRunsMayStart() throws IOException {
-    Credentials credentials = Credentials.loadToken(directory.resolve("token"));
-    AgentOptions options =
-        AgentOptions.createLocal(directory.resolve("other agent"), configuration);
-    try (AgentServer other = new AgentServer(options, credentials, group);
-        AgentClient otherClient = new AgentClient(other.getEndpoint(), credentials, group)) {
-      otherClient.getApi().claim(GENERATION).join();
-      Assignment assignment = new Assignment(GENERATION, other.getEndpoint(), true);
-      assertThat(otherClient.getApi().assignCluster("staging", assignment).join()).isFalse();
-      assertThat(assignCluster()).isTrue();
+    runWithOtherAgent(
+        other -> {
+          assertThat(reserveCluster(other)).isFalse();
+          assertThat(assignCluster()).isTrue();
+          assertThat(reserveCluster(api)).isTrue();
 
-      boolean secondMayStart = otherClient.getApi().assignCluster("staging", assignment).join();
+          assertThat(reserveCluster(other)).as("the second run may start").isFalse();
 
-      KnownIssue.expectFailure(
-          "cluster-lock-race",
-          "the second run may start",
-          () -> assertThat(secondMayStart).as("the second run may start").isFalse());
-    }
+          startAttachedAttempt(api, SECOND_ATTEMPT_ID, /* runsController= */ true);
+          assertThat(reserveCluster(other)).isFalse();
+          api.stopAttempt(GENERATION, SECOND_ATTEMPT_ID, false).join();
+          assertThat(reserveCluster(other)).isTrue();
+        });
+  }
+
+  @Test
+  void unusedReservationEndsWithTheNextAssignmentOrItsAgent() throws IOException {
+    assertThat(assignCluster()).isTrue();
+    assertThat(reserveCluster(api)).isTrue();
+
+    assertThat(assignCluster()).isTrue();
+    runWithOtherAgent(other -> assertThat(reserveCluster(other)).isTrue());
+
+    assertThat(reserveCluster(api)).isTrue();
+  }
+
+  /** Waits for both timeouts of 60 s at once. */
+  @Tag("extended")
+  @Test
+  void deadCoordinatorsAttemptIsCleanedUpAndItsReservationExpires() throws IOException {
+    List<Endpoint> reservedNodes = nodes.subList(0, 2);
+    ClusterReservations successor = new ClusterReservations();
+    assertThat(new ClusterReservations().tryReserve(reservedNodes)).isTrue();
+    assertThat(successor.tryReserve(reservedNodes)).isFalse();
+
+    await().atMost(Duration.ofMinutes(3)).until(() -> !Files.exists(getRunningMarker()));
+
+    assertThat(hookLog).hasContent("fault\ncleanup");
+    waitUntil(() -> reserveCluster(api));
+    waitUntil(() -> successor.tryReserve(reservedNodes));
+    successor.cancelReservations();
   }
 
   @Test
@@ -209,18 +236,15 @@ class ClusterOwnerTest extends AgentFixture {
   @Test
   void postponedCleanupWaitsForTheLockOfAnotherAgentOnTheMachine() throws IOException {
     awaitPostponedCleanup();
-    Credentials credentials = Credentials.loadToken(directory.resolve("token"));
-    AgentOptions options =
-        AgentOptions.createLocal(directory.resolve("other agent"), configuration);
-    try (AgentServer other = new AgentServer(options, credentials, group);
-        AgentClient otherClient = new AgentClient(other.getEndpoint(), credentials, group)) {
-      startAttachedAttempt(otherClient.getApi(), SECOND_ATTEMPT_ID, /* runsController= */ true);
+    runWithOtherAgent(
+        other -> {
+          startAttachedAttempt(other, SECOND_ATTEMPT_ID, /* runsController= */ true);
 
-      assertThat(assignCluster()).isFalse();
-      assertThatThrownBy(api.deleteAttempt(GENERATION, ATTEMPT_ID)::join)
-          .hasMessageContaining("cleanup_hook");
-      assertThat(hookLog).hasContent("fault");
-    }
+          assertThat(assignCluster()).isFalse();
+          assertThatThrownBy(api.deleteAttempt(GENERATION, ATTEMPT_ID)::join)
+              .hasMessageContaining("cleanup_hook");
+          assertThat(hookLog).hasContent("fault");
+        });
 
     assertThat(assignCluster()).isTrue();
     assertThat(hookLog).hasContent("fault\ncleanup\ncleanup");
@@ -267,6 +291,21 @@ class ClusterOwnerTest extends AgentFixture {
                       addresses.get(0)));
     }
     agent.startAttempt(GENERATION, plan.withProcesses(processes)).join();
+  }
+
+  private void runWithOtherAgent(Consumer<AgentApi> action) throws IOException {
+    Credentials credentials = Credentials.loadToken(directory.resolve("token"));
+    AgentOptions options =
+        AgentOptions.createLocal(directory.resolve("other agent"), configuration);
+    try (AgentServer other = new AgentServer(options, credentials, group);
+        AgentClient otherClient = new AgentClient(other.getEndpoint(), credentials, group)) {
+      otherClient.getApi().claim(GENERATION).join();
+      action.accept(otherClient.getApi());
+    }
+  }
+
+  private static boolean reserveCluster(AgentApi agent) {
+    return agent.reserveCluster(GENERATION, "staging").join();
   }
 
   private boolean assignCluster() {

@@ -65,11 +65,17 @@ public interface AgentApi {
 
   /**
    * Stops the cluster's attempts, runs their {@code cleanup_hook}, and durably stores {@code
-   * assignment}. Returns false if another process holds the lock that a clean-up or, on the owner,
-   * the next attempt needs. Refused for a fenced generation.
+   * assignment}. Ends the owner's reservation. Returns false if another process holds the lock that
+   * a clean-up needs. Refused for a fenced generation.
    */
   CompletableFuture<Boolean> assignCluster(
       String clusterName, ClusterOwnership.Assignment assignment);
+
+  /**
+   * Takes the cluster's lock for the next attempt, which must start within 60 s. Returns false if
+   * another process holds it. Refused for a fenced generation.
+   */
+  CompletableFuture<Boolean> reserveCluster(long generation, String clusterName);
 
   /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */
   CompletableFuture<Void> abortAttempt(long generation, String attemptId, Invalidity invalidity);

@@ -458,8 +458,9 @@ public final class Attempt {
 
   private @Nullable ClusterLock createClusterLock(AttemptPlan plan) {
     return plan.settings().database().cluster() != null && hasLocalController(plan)
-        ? new ClusterLock(
-            plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList())
+        ? context
+            .clusterReservations()
+            .takeLock(plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::address).toList())
         : null;
   }
 

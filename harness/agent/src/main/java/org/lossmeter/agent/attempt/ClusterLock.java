@@ -17,7 +17,7 @@ import org.lossmeter.common.Sha256;
  * One attempt's exclusive use of an attached cluster, among all agents of this account and machine.
  * The kernel releases it when the agent dies. Thread-safe.
  */
-public final class ClusterLock {
+final class ClusterLock {
   /** Closing any channel releases a POSIX lock, so this process opens each file only once. */
   private static final Set<Path> OPEN_FILES = ConcurrentHashMap.newKeySet();
 
@@ -33,13 +33,6 @@ public final class ClusterLock {
         Path.of(
             System.getProperty("java.io.tmpdir"),
             "lossmeter-cluster-" + digest.substring(0, 16) + ".lock");
-  }
-
-  public static boolean isFree(List<Endpoint> nodes) throws IOException {
-    ClusterLock probe = new ClusterLock(nodes);
-    boolean free = probe.tryAcquire();
-    probe.release();
-    return free;
   }
 
   /** Returns whether this instance holds the lock afterwards. */

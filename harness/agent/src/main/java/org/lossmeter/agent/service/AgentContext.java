@@ -2,7 +2,12 @@ package org.lossmeter.agent.service;
 
 import io.netty.channel.EventLoopGroup;
 import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.agent.process.OrphanWatchdog;
 
 /** What all attempts of one agent share. */
-public record AgentContext(AgentOptions options, EventLoopGroup group, OrphanWatchdog watchdog) {}
+public record AgentContext(
+    AgentOptions options,
+    EventLoopGroup group,
+    OrphanWatchdog watchdog,
+    ClusterReservations clusterReservations) {}

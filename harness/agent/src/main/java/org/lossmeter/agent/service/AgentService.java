@@ -23,7 +23,6 @@ import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
-import org.lossmeter.agent.attempt.ClusterLock;
 import org.lossmeter.agent.attempt.Deployment;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
@@ -199,11 +198,23 @@ public final class AgentService implements AgentApi {
       String clusterName, ClusterOwnership.Assignment assignment) {
     return callAsync(
         () -> {
-          boolean cleanedUp = checkGeneration(assignment.generation()).cleanUpCluster(clusterName);
+          AttemptRegistry registry = checkGeneration(assignment.generation());
+          if (assignment.self()) {
+            registry.getClusterReservations().cancelReservation(getCluster(clusterName).nodes());
+          }
+          boolean cleanedUp = registry.cleanUpCluster(clusterName);
           clusterAssignments.mergeAssignment(clusterName, assignment);
-          return cleanedUp
-              && (!assignment.self() || ClusterLock.isFree(getCluster(clusterName).nodes()));
+          return cleanedUp;
         });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> reserveCluster(long generation, String clusterName) {
+    return callAsync(
+        () ->
+            checkGeneration(generation)
+                .getClusterReservations()
+                .tryReserve(getCluster(clusterName).nodes()));
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.apache.commons.io.FileUtils;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.agent.attempt.OfflineAttempts;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.OrphanWatchdog;
@@ -38,7 +39,10 @@ public final class AttemptRegistry {
   public AttemptRegistry(AgentOptions options, EventLoopGroup group) throws IOException {
     this.context =
         new AgentContext(
-            options, group, new OrphanWatchdog(options.dataDirectory().resolve("processes")));
+            options,
+            group,
+            new OrphanWatchdog(options.dataDirectory().resolve("processes")),
+            new ClusterReservations());
     this.directory =
         Files.createDirectories(options.dataDirectory().resolve(OfflineAttempts.DIRECTORY_NAME));
     for (String attemptId : new OfflineAttempts(options.dataDirectory()).listAttemptIds()) {
@@ -88,6 +92,10 @@ public final class AttemptRegistry {
     if (attemptId.matches(OfflineAttempts.ID_PATTERN)) {
       FileUtils.deleteDirectory(directory.resolve(attemptId).toFile());
     }
+  }
+
+  ClusterReservations getClusterReservations() {
+    return context.clusterReservations();
   }
 
   /** Stops the attempts on the cluster, and returns whether none awaits its clean-up. */
@@ -152,6 +160,7 @@ public final class AttemptRegistry {
     } finally {
       ClassArchive.stopDump();
       context.watchdog().close();
+      context.clusterReservations().cancelReservations();
     }
   }
 

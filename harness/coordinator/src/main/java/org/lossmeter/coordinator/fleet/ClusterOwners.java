@@ -37,6 +37,9 @@ public final class ClusterOwners {
   /** Covers a {@code cleanup_hook}. */
   private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofMinutes(3);
 
+  private static final String IN_USE =
+      "another lossmeter process on the machine of an agent is using it";
+
   /** See {@link Fleet#callAgents}. */
   interface AgentCaller {
     <T> Replies<T> callAgents(
@@ -106,9 +109,12 @@ public final class ClusterOwners {
           "its owner agent %s does not reply; %s"
               .formatted(owner.agent(), formatAdvice(clusterName));
     } else if (replies.values().containsValue(false)) {
-      obstacle = "another lossmeter process on the machine of an agent is using it";
+      obstacle = IN_USE;
     } else if (!owner.configured() && !isMajority(replies)) {
       obstacle = "it has no configured owner, and no majority of the agents replies";
+    } else if (!tryReserveCluster(owner.agent(), clusterName)) {
+      // The reservation comes last, because a clean-up on the owner's machine needs the same lock.
+      obstacle = IN_USE;
     }
     if (obstacle != null && !obstacle.equals(loggedObstacle)) {
       log.accept("Waiting for cluster " + clusterName + ": " + obstacle + ".");
@@ -204,6 +210,16 @@ public final class ClusterOwners {
         (agent, api) ->
             api.assignCluster(
                 clusterName, new Assignment(generation.getAsLong(), owner, agent.equals(owner))));
+  }
+
+  private boolean tryReserveCluster(Endpoint owner, String clusterName) {
+    return caller
+        .callAgents(
+            List.of(owner),
+            QUERY_TIMEOUT,
+            (agent, api) -> api.reserveCluster(generation.getAsLong(), clusterName))
+        .values()
+        .containsValue(true);
   }
 
   private static String formatAdvice(String clusterName) {

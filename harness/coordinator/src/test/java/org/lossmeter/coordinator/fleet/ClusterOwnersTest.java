@@ -41,6 +41,8 @@ class ClusterOwnersTest {
   private final Map<Endpoint, Endpoint> configuredOwners = new HashMap<>();
   private final Set<Endpoint> unreachableAgents = new HashSet<>();
   private final Set<Endpoint> lockedAgents = new HashSet<>();
+  private final List<Endpoint> reservingAgents = new ArrayList<>();
+  private boolean reservedByAnotherRun;
   private final List<String> log = new ArrayList<>();
   private LocalConfiguration configuration = LocalConfiguration.load(null);
   private long generation;
@@ -151,9 +153,54 @@ class ClusterOwnersTest {
     lockedAgents.add(SECOND);
 
     assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
+    assertThat(reservingAgents).isEmpty();
 
     lockedAgents.clear();
     assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(reservingAgents).containsExactly(FIRST);
+  }
+
+  @Test
+  void reservationOfAnotherRunDelaysTheNextAttempt() {
+    ClusterOwners owners = startRun(FIRST, SECOND);
+    reservedByAnotherRun = true;
+
+    assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
+
+    reservedByAnotherRun = false;
+    assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+  }
+
+  @Test
+  void lossOfAnotherAgentThanTheOwnerDelaysNoAttempt() {
+    ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
+    owners.tryAcquireCluster(CLUSTER);
+    unreachableAgents.add(SECOND);
+
+    assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(log).isEmpty();
+  }
+
+  @Test
+  void ownerWithAPendingCleanupAtTheEndOfARunStaysTheOwner() {
+    ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
+    owners.tryAcquireCluster(CLUSTER);
+    lockedAgents.add(FIRST);
+
+    owners.releaseClusters();
+
+    lockedAgents.clear();
+    assertThat(startRun(THIRD, SECOND, FIRST).tryAcquireCluster(CLUSTER)).contains(FIRST);
+  }
+
+  @Test
+  void runWithoutAnAttemptReleasesNothing() {
+    ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
+    owners.requireOwner(SETTINGS);
+
+    owners.releaseClusters();
+
+    assertThat(assignments).isEmpty();
   }
 
   private ClusterOwners startRun(Endpoint... inventory) {
@@ -182,6 +229,10 @@ class ClusterOwnersTest {
   private CompletableFuture<?> handleCall(Endpoint agent, String method, Object[] arguments) {
     if (unreachableAgents.contains(agent)) {
       return CompletableFuture.failedFuture(new IOException("no reply"));
+    }
+    if (method.equals("reserveCluster")) {
+      reservingAgents.add(agent);
+      return CompletableFuture.completedFuture(!reservedByAnotherRun);
     }
     if (method.equals("assignCluster")) {
       assignments.put(agent, (Assignment) arguments[1]);
