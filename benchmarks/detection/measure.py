@@ -28,7 +28,7 @@ COMMON_SETTINGS = {
     "failover.detection_timeout": "1500ms",
     "failover.deadline": "15s",
 }
-# The light load never fills a memtable. This payload fills one every 9 s, as the night's 60,000 writes/s do.
+# The light load never fills a memtable. This payload fills one every 9 s; the night's load takes 2 s.
 CHECKPOINT_SETTINGS = {"load.payload_bytes": 1896}
 BUG_SETTINGS = dict.fromkeys(["ack-before-fsync-at-checkpoint", "checkpoint-records-log-end"], CHECKPOINT_SETTINGS)
 # The JVMs of trials that start together overload the machine.
