@@ -27,6 +27,15 @@ first, and an agent refuses a plan that lacks a ledger node of the one that it h
 The coordinator waits 4 s of failed polls, instead of the 15 to 18 s after which a machine is lost. Replacing a live node is
 safe, and costs only the redundancy during its catch-up. For that reason no second node is replaced until the first is in service.
 
+## Many attempts at once
+
+In [a whole night](where-the-time-goes.md), one destroyed ledger machine took a node from 20 attempts, and 17 of them became invalid. All 20
+replacements began within a second and copied 15 minutes of entries from the same two 2-core machines. Those went from 35% idle to none for
+10 s, and the survivors missed each other's heartbeats for just over the 2 s limit. Without replacement, the same loss had cost nothing.
+
+A machine now serves one catch-up per usable core. The last attempt therefore stays without redundancy for longer. Throttling the bytes of each
+fetch was rejected, because the same code serves a lagging node and the seal, and 20 throttled copies would all end late instead of in turn.
+
 ## Checks
 
 The ledger's simulation replaces nodes whose former process is dead and restarting, paused, partly cut off, or healthy. Each participant

@@ -13,13 +13,22 @@ public record AttemptContext(
     Fleet fleet,
     LocalConfiguration localConfiguration,
     Cancellation cancellation,
-    Consumer<String> log) {
+    Consumer<String> log,
+    CatchUpLimit catchUpLimit) {
+  public AttemptContext(
+      Fleet fleet,
+      LocalConfiguration localConfiguration,
+      Cancellation cancellation,
+      Consumer<String> log) {
+    this(fleet, localConfiguration, cancellation, log, CatchUpLimit.create(fleet));
+  }
+
   public AttemptContext withCancellation(Cancellation other) {
-    return new AttemptContext(fleet, localConfiguration, other, log);
+    return new AttemptContext(fleet, localConfiguration, other, log, catchUpLimit);
   }
 
   public AttemptContext withLogPrefix(String prefix) {
     return new AttemptContext(
-        fleet, localConfiguration, cancellation, line -> log.accept(prefix + line));
+        fleet, localConfiguration, cancellation, line -> log.accept(prefix + line), catchUpLimit);
   }
 }

@@ -84,6 +84,10 @@ public record AttemptPoll(
         : end;
   }
 
+  boolean hasWholeLedger() {
+    return plan.getProcesses(Role.LEDGER).stream().allMatch(this::isReady);
+  }
+
   /** A replacement counts once it has caught up. */
   boolean hasLedgerMajority() {
     List<ProcessPlan> nodes = plan.getProcesses(Role.LEDGER);

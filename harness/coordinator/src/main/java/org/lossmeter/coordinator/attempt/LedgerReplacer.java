@@ -8,10 +8,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.fleet.Replacement;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /** Gives the lost ledger nodes of one attempt other machines. Confined to the attempt's thread. */
 final class LedgerReplacer {
@@ -32,11 +34,29 @@ final class LedgerReplacer {
 
   /** Returns the node that the supervisor's plan no longer has. No agent has the new plan yet. */
   Optional<ProcessPlan> replaceLostNode(AttemptPoll poll, Duration elapsed) throws IOException {
+    CatchUpLimit limit = context.catchUpLimit();
+    limit.recordPoll(poll, elapsed);
+    AttemptPlan plan = supervisor.getPlan();
     ProcessPlan lost = supervisor.findLostLedgerNode(poll, elapsed).orElse(null);
-    if (lost == null) {
+    if (lost == null
+        || !limit.tryBeginCatchUp(plan.attemptId(), findSourceAgents(plan, lost), elapsed)) {
       return Optional.empty();
     }
-    AttemptPlan plan = supervisor.getPlan();
+    Optional<ProcessPlan> replaced = replaceNode(plan, lost);
+    if (replaced.isEmpty()) {
+      limit.endCatchUp(plan.attemptId());
+    }
+    return replaced;
+  }
+
+  private static Set<Endpoint> findSourceAgents(AttemptPlan plan, ProcessPlan lost) {
+    return plan.getProcesses(Role.LEDGER).stream()
+        .map(ProcessPlan::agent)
+        .filter(agent -> !agent.equals(lost.agent()))
+        .collect(Collectors.toSet());
+  }
+
+  private Optional<ProcessPlan> replaceNode(AttemptPlan plan, ProcessPlan lost) throws IOException {
     Set<Endpoint> usedAgents = new HashSet<>(agents.getAgents());
     plan.formerLedgerNodes().forEach(node -> usedAgents.add(node.agent()));
     Replacement replacement =
@@ -73,6 +93,7 @@ final class LedgerReplacer {
   }
 
   void releaseMachines() {
+    context.catchUpLimit().endCatchUp(supervisor.getPlan().attemptId());
     releases.forEach(Runnable::run);
     releases.clear();
   }

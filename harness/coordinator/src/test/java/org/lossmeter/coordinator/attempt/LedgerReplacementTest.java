@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
@@ -105,6 +106,34 @@ class LedgerReplacementTest {
             PLAN.replaceLedgerNode("ledger-1", OTHER_SPARE, OTHER_SPARE).isCompatibleWith(replaced))
         .isFalse();
     assertThat(PLAN.withControllerGeneration(1).isCompatibleWith(replaced)).isFalse();
+  }
+
+  @Test
+  void delaysACatchUpOnlyWhileOneOfItsSourcesIsAtItsLimit() {
+    CatchUpLimit limit = new CatchUpLimit(agent -> 2);
+    assertThat(limit.tryBeginCatchUp("first", Set.of(SPARE), elapsed)).isTrue();
+    assertThat(limit.tryBeginCatchUp("second", Set.of(SPARE), elapsed)).isTrue();
+
+    assertThat(limit.tryBeginCatchUp("third", Set.of(SPARE, OTHER_SPARE), elapsed)).isFalse();
+    assertThat(limit.tryBeginCatchUp("fourth", Set.of(OTHER_SPARE), elapsed)).isTrue();
+    assertThat(limit.tryBeginCatchUp("second", Set.of(SPARE), elapsed)).isTrue();
+    limit.endCatchUp("first");
+    assertThat(limit.tryBeginCatchUp("third", Set.of(SPARE, OTHER_SPARE), elapsed)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 120, false", "true, 1, true", "false, 121, true"})
+  void endsACatchUpWhenItsNodeIsInServiceOrAtTheTimeout(
+      boolean ready, int secondCount, boolean expectedEnd) {
+    CatchUpLimit limit = new CatchUpLimit(agent -> 1);
+    Set<Endpoint> sourceAgents = Set.of(PLAN.getProcess("ledger-2").agent());
+    limit.tryBeginCatchUp(PLAN.attemptId(), sourceAgents, elapsed);
+    supervisor.replaceLedgerNode("ledger-1", SPARE, SPARE);
+    reportProcess("ledger-1", ready);
+
+    limit.recordPoll(createPoll(), Duration.ofSeconds(secondCount));
+
+    assertThat(limit.tryBeginCatchUp("other", sourceAgents, elapsed)).isEqualTo(expectedEnd);
   }
 
   private Optional<String> pollForSeconds(int secondCount) {
