@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
  * @param serverStartMessage the server's first output, after which it must log its exit
  * @param shutdownStartMessage the server's output at a shutdown, after which it must log its exit
  * @param exitLoggedMessage output of that exit, or after which the server may not log it
+ * @param stopMessage the supervisor's output once it has stopped its server until further notice
  */
 public record SupervisorPatterns(
     Pattern permanentChildTitle,
@@ -25,4 +26,5 @@ public record SupervisorPatterns(
     Pattern crashMessage,
     Pattern serverStartMessage,
     Pattern shutdownStartMessage,
-    Pattern exitLoggedMessage) {}
+    Pattern exitLoggedMessage,
+    Pattern stopMessage) {}

@@ -47,6 +47,9 @@ public record Invalidity(
     DISK_FULL,
     /** The FUSE volume of a database node failed. */
     VOLUME_FAILED,
+
+    /** The gateway of the network namespaces exited. */
+    GATEWAY_FAILED,
     /** A fault step failed, so the cluster did not get the planned fault. */
     STEP_FAILED
   }

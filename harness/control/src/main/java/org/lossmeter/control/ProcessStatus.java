@@ -11,6 +11,7 @@ import org.lossmeter.settings.Role;
  * @param unplannedCounts for each kind of failure that no step caused, a counter that increases
  *     with every occurrence, and periodically while one lasts
  * @param stoppedMillis a lower bound on the length of the current stop; 0 unless stopped
+ * @param serverStopped whether the process runs, but its failover tool has stopped its server
  */
 public record ProcessStatus(
     String name,
@@ -24,7 +25,8 @@ public record ProcessStatus(
     Map<UnplannedFault.Kind, Long> unplannedCounts,
     long stoppedMillis,
     long cpuNanos,
-    long peakResidentBytes) {
+    long peakResidentBytes,
+    boolean serverStopped) {
   public long getUnplannedCount(UnplannedFault.Kind kind) {
     return unplannedCounts.getOrDefault(kind, 0L);
   }

@@ -56,6 +56,9 @@ public final class ScenarioRunner {
           scenario.outsideFaults.stream()
               .map(fault -> executor.submit(() -> fault.injectFault(trial)))
               .toList();
+      if (scenario.getRoundCount() > 1) {
+        watcher.expectSeveralRounds();
+      }
       if (trial.awaitPhase("load")) {
         watcher.startWatching(scenario.getDatabaseType());
       }

@@ -27,9 +27,15 @@ public final class ClusterWatcher implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final TrialFiles files;
   private final List<NodeWatcher> watchers = new ArrayList<>();
+  private volatile boolean severalRounds;
 
   public ClusterWatcher(TrialFiles files) {
     this.files = files;
+  }
+
+  /** Makes the first primary get dumps before a failover, because a round's read may precede one. */
+  public void expectSeveralRounds() {
+    severalRounds = true;
   }
 
   /** Call it once, after the trial's set-up. */
@@ -39,7 +45,7 @@ public final class ClusterWatcher implements AutoCloseable {
     }
     for (NodeWatcher watcher : watchers) {
       repeatTask(watcher::pollRole);
-      repeatTask(() -> watcher.dumpIfWritable(listWritablePeriods().size() > 1));
+      repeatTask(() -> watcher.dumpIfWritable(severalRounds || listWritablePeriods().size() > 1));
     }
   }
 

@@ -81,13 +81,13 @@ final class NodeWatcher {
   }
 
   /**
-   * Dumps the node if it is writable, then pauses. The first primary needs {@code afterFailover}.
+   * Dumps the node if it is writable, then pauses. The first primary needs {@code dumpsFirstPrimary}.
    */
-  void dumpIfWritable(boolean afterFailover) throws InterruptedException {
+  void dumpIfWritable(boolean dumpsFirstPrimary) throws InterruptedException {
     WritablePeriod period = findOpenPeriod();
     long startMillis = System.currentTimeMillis();
     long pauseMillis = POLL_INTERVAL_MILLIS;
-    if (period != null && (afterFailover || period.startMillis() > 0)) {
+    if (period != null && (dumpsFirstPrimary || period.startMillis() > 0)) {
       // The role connection spans the dump, so a restart or demotion discards it.
       try (NodeDump.RoleConnection connection = node.openRoleConnection()) {
         IdentitySet stored = node.readIdentities();

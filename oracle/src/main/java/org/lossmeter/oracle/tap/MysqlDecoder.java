@@ -1,5 +1,7 @@
 package org.lossmeter.oracle.tap;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -16,9 +18,16 @@ final class MysqlDecoder implements WireDecoder {
   private static final int ERROR_PACKET = 0xff;
   private static final int ER_DUP_ENTRY = 1062;
 
+  /** A row of one column, after its length, in which the server states its own address. */
+  private static final Pattern ADDRESS_ROW = Pattern.compile("(?s).((?:\\d+\\.){3}\\d+:\\d+)");
+
+  private static final int MAX_ADDRESS_ROW_BYTES = 22;
+
+  private final ExchangeListener listener;
   private final SqlInserts inserts;
 
   MysqlDecoder(ExchangeListener listener) {
+    this.listener = listener;
     inserts = new SqlInserts(listener);
   }
 
@@ -35,7 +44,17 @@ final class MysqlDecoder implements WireDecoder {
 
   @Override
   public List<ChannelHandler> createReplyHandlers() {
-    return createHandlers(packet -> inserts.recordResult(decodeResult(packet.skipBytes(1))));
+    return createHandlers(
+        packet -> {
+          packet.skipBytes(1);
+          if (packet.readableBytes() <= MAX_ADDRESS_ROW_BYTES) {
+            Matcher row = ADDRESS_ROW.matcher(packet.toString(StandardCharsets.ISO_8859_1));
+            if (row.matches() && packet.getByte(packet.readerIndex()) == row.group(1).length()) {
+              listener.recorder().setServerAddress(row.group(1));
+            }
+          }
+          inserts.recordResult(decodeResult(packet));
+        });
   }
 
   private static SqlInserts.Result decodeResult(ByteBuf payload) {

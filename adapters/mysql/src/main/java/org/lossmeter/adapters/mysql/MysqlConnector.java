@@ -85,9 +85,11 @@ final class MysqlConnector implements SqlConnector {
     this.sessionSql = sessionSql;
     this.endpoints = endpoints;
     tls = ClientTls.of(context);
-    login =
-        context.resolveLogin(
-            new DatabaseLogin(defaultUser, NodeSchema.derivePassword(context.plan())));
+    String password =
+        defaultUser.equals(NodeSchema.LOAD_USER)
+            ? NodeSchema.deriveLoadPassword(plan)
+            : NodeSchema.derivePassword(plan);
+    login = context.resolveLogin(new DatabaseLogin(defaultUser, password));
   }
 
   static MysqlConnector forLoad(AdapterContext context) {

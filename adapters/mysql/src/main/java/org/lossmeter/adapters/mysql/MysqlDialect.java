@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
+import org.lossmeter.adapters.NodeResolver;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,8 +22,7 @@ import org.mariadb.jdbc.util.constants.ServerStatus;
 /**
  * The write path of MySQL and MariaDB. An OK packet is an ack, whether or not it was replicated.
  */
-record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> cancelQueuesByServer)
-    implements SqlDialect {
+record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> cancelQueuesByServer, AtomicBoolean poolerSeen) implements SqlDialect {
   /** Raised by {@code read_only}, at the latest before the commit is logged. */
   private static final int ER_DUP_ENTRY = 1062;
 
@@ -33,7 +34,7 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
   private static final String SERVER_IDENTITY = "CONCAT_WS(' ', @@server_id, @@hostname, @@port)";
 
   MysqlDialect(Flavor flavor, AttemptPlan plan) {
-    this(flavor, plan, new ConcurrentHashMap<>());
+    this(flavor, plan, new ConcurrentHashMap<>(), new AtomicBoolean());
   }
 
   @Override
@@ -81,7 +82,27 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
     ProbeTable table = ProbeTable.forAttempt(plan.attemptId());
     boolean sequentialReconnect = ConnectionReserve.admitSession(session, table, settings.load());
     LoadSessions.registerSession(session, table);
+    if (NodeResolver.isNeeded(settings) && !hasServerHandshake(session)) {
+      poolerSeen.set(true);
+    }
     return sequentialReconnect;
+  }
+
+  /**
+   * A pooler puts its own connection ID in the handshake, and may answer a plain query for that ID
+   * itself.
+   */
+  private static boolean hasServerHandshake(SqlSession session) throws SQLException {
+    long handshakeId =
+        session.connection().unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
+    return session
+        .queryText("SELECT CONCAT('id ', CONNECTION_ID())")
+        .equals("id " + handshakeId);
+  }
+
+  @Override
+  public boolean hasTransparentRoute() {
+    return !poolerSeen.get();
   }
 
   @Override

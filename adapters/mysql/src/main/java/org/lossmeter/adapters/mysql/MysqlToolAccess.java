@@ -29,7 +29,7 @@ record MysqlToolAccess(Flavor flavor) implements ToolAccess {
 
   @Override
   public DatabaseLogin getLoadLogin(AttemptPlan plan) {
-    return new DatabaseLogin(NodeSchema.LOAD_USER, NodeSchema.derivePassword(plan));
+    return new DatabaseLogin(NodeSchema.LOAD_USER, NodeSchema.deriveLoadPassword(plan));
   }
 
   /** The host and port keep a client from the socket of the machine's own server. */

@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.lossmeter.common.Sha256;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -34,7 +36,7 @@ final class NodeSchema {
 
   private NodeSchema() {}
 
-  /** Returns the password of both accounts. */
+  /** Returns the password of {@link #ADMIN_USER}. */
   static String derivePassword(AttemptPlan plan) {
     String token = plan.token();
     if (!token.matches("[\\w-]*")) {
@@ -42,6 +44,15 @@ final class NodeSchema {
           "the attempt's token has characters outside [A-Za-z0-9_-]");
     }
     return token.substring(0, Math.min(token.length(), MAX_PASSWORD_LENGTH));
+  }
+
+  /**
+   * Returns the password of {@link #LOAD_USER}. Routers and applications get it, so it does not
+   * reveal the administrator's.
+   */
+  static String deriveLoadPassword(AttemptPlan plan) {
+    return Sha256.computeHex((LOAD_USER + ":" + plan.token()).getBytes(UTF_8))
+        .substring(0, MAX_PASSWORD_LENGTH);
   }
 
   /** Creates what the workload needs on {@code primary}, in the binary log. */
@@ -117,14 +128,14 @@ final class NodeSchema {
         SET SESSION TRANSACTION READ WRITE;
         ALTER USER root@localhost ACCOUNT LOCK;
         CREATE USER IF NOT EXISTS %2$s IDENTIFIED BY '%4$s';
-        CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%4$s';
+        CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%5$s';
         GRANT ALL ON *.* TO %2$s;
         GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES ON *.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())
           ON DUPLICATE KEY UPDATE process_identity = UUID(), apply_stalled = 0;
         COMMIT;
         """
-        .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan));
+        .formatted(DATABASE, ADMIN_USER, LOAD_USER, derivePassword(plan), deriveLoadPassword(plan));
   }
 
   /** Returns false if the server confirms that {@code table} is missing. Needs SELECT on it. */

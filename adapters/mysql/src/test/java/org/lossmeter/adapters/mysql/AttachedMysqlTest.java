@@ -163,9 +163,12 @@ class AttachedMysqlTest {
                 .mode())
         .isEqualTo(ReplicationMode.SEMI_SYNC);
     cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
+    DatabaseLogin loadLogin = new MysqlToolAccess(flavor).getLoadLogin(cluster.getContext().plan());
     cluster.assertAttachRefused(
         "privilege(s) for this operation",
-        new DatabaseLogin(NodeSchema.LOAD_USER, getLogin().password()));
+        loadLogin);
+    cluster.assertAttachRefused(
+        "Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, loadLogin.password()));
     cluster.assertAttachRefused("_enabled is ON", getLogin(), "replication.mode=async");
     cluster.assertAttachRefused("sync_relay_log is 1", getLogin(), "replication.ack_point=receive");
     assertVariableRefused(

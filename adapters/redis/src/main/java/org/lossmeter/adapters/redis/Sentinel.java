@@ -1,5 +1,8 @@
 package org.lossmeter.adapters.redis;
 
+import redis.clients.jedis.exceptions.JedisConnectionException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import java.net.SocketTimeoutException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +78,7 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
   /** A Sentinel that has not yet learned of a failover has an older configuration epoch. */
   @Override
   public boolean isElectionUnderWay() throws IOException {
-    List<Map<String, String>> views = queryViews();
+    List<Map<String, String>> views = queryRunningViews();
     return views.stream().map(view -> view.getOrDefault("config-epoch", "")).distinct().count() > 1
         || views.stream()
             .anyMatch(
@@ -92,6 +95,31 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
                 listSentinels().get(0).name(),
                 RedisConnector.STATUS_TIMEOUT,
                 jedis -> jedis.sentinelFailover(GROUP_NAME)));
+  }
+
+  /**
+   * Omits a minority of Sentinels that refuse or close the connection, because those do not run. A
+   * silent one may still lead a failover, so it fails the query.
+   */
+  private List<Map<String, String>> queryRunningViews() throws IOException {
+    List<Map<String, String>> views = new ArrayList<>();
+    int failureCount = 0;
+    for (ProcessPlan sentinel : listSentinels()) {
+      try {
+        views.add(
+            connector.runQuery(
+                sentinel.name(), RedisConnector.STATUS_TIMEOUT, jedis -> jedis.sentinelMaster(GROUP_NAME)));
+      } catch (IOException e) {
+        boolean closed =
+            e.getCause() instanceof JedisConnectionException
+                && ExceptionUtils.indexOfType(e, SocketTimeoutException.class) < 0;
+        failureCount++;
+        if (!closed || 2 * failureCount >= listSentinels().size()) {
+          throw e;
+        }
+      }
+    }
+    return views;
   }
 
   private List<Map<String, String>> queryViews() throws IOException {

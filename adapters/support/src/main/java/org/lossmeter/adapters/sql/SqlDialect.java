@@ -87,6 +87,14 @@ public interface SqlDialect {
     return null;
   }
 
+  /**
+   * Returns whether every load session so far has made its handshake with a server itself, so that
+   * the route relays bytes and cannot move a connection to another server. Sends nothing.
+   */
+  default boolean hasTransparentRoute() {
+    return false;
+  }
+
   /** Returns whether {@code error} says that a row with the same unique key is committed. */
   boolean isDuplicateKey(SQLException error);
 

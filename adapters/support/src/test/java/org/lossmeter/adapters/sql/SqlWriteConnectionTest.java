@@ -57,6 +57,7 @@ class SqlWriteConnectionTest {
   private volatile boolean inTransaction;
   private volatile String servingNode = NODE;
   private volatile String servingProcess = "first";
+  private volatile boolean transparentRoute;
   private TrialSettings settings = SETTINGS;
 
   @AfterEach
@@ -190,6 +191,20 @@ class SqlWriteConnectionTest {
     assertCalls(expectedNode, "ACKNOWLEDGED", "closed");
   }
 
+  /** The fault has killed the server after its ack. */
+  @Test
+  void failedLookupOnATransparentRouteCreditsTheFirstNode() throws Exception {
+    transparentRoute = true;
+    startHeldInsert();
+    servingNode = null;
+
+    server.getOutputStream().write(1);
+    await().until(() -> listener.getCalls().contains("ACKNOWLEDGED"));
+    connection.close();
+
+    assertCalls("ACKNOWLEDGED", "closed");
+  }
+
   private void startHeldInsert() throws Exception {
     settings =
         SettingsLoader.load(
@@ -306,27 +321,17 @@ class SqlWriteConnectionTest {
     SqlDialect.Canceller canceller = () -> sendRequest(connectSocket(), CANCEL_REQUEST);
     return createProxy(
         SqlDialect.class,
-        Map.of(
-            "getBinaryLiteralPrefix",
-            () -> "x'",
-            "isPrimary",
-            () -> true,
-            "prepareLoadSession",
-            () -> false,
-            "queryServerIdentity",
-            () -> queryIdentity(servingNode),
-            "queryProcessIdentity",
-            () -> queryIdentity(servingProcess),
-            "queryOriginTerm",
-            () -> "",
-            "createCanceller",
-            () -> canceller,
-            "isRejection",
-            () -> false,
-            "isServerError",
-            () -> false,
-            "isInTransaction",
-            () -> inTransaction));
+        Map.ofEntries(Map.entry("getBinaryLiteralPrefix", () -> "x'"),
+Map.entry("isPrimary", () -> true),
+Map.entry("prepareLoadSession", () -> false),
+Map.entry("queryServerIdentity", () -> queryIdentity(servingNode)),
+Map.entry("queryProcessIdentity", () -> queryIdentity(servingProcess)),
+Map.entry("queryOriginTerm", () -> ""),
+Map.entry("createCanceller", () -> canceller),
+Map.entry("isRejection", () -> false),
+Map.entry("isServerError", () -> false),
+Map.entry("isInTransaction", () -> inTransaction),
+Map.entry("hasTransparentRoute", () -> transparentRoute)));
   }
 
   /** Every method that {@code methodsByName} omits returns null. */

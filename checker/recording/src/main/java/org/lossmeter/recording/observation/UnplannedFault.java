@@ -38,7 +38,11 @@ public record UnplannedFault(
     DISK_FULL("is on a machine whose disk was full"),
     /** The process that emulates a real server's disk was stopped, or exited. */
     @JsonProperty("volume_failed")
-    VOLUME_FAILED("is on a FUSE volume that failed");
+    VOLUME_FAILED("is on a FUSE volume that failed"),
+
+    /** The process that connects the network namespaces to the harness exited. */
+    @JsonProperty("gateway_failed")
+    GATEWAY_FAILED("is in a network namespace whose gateway exited");
 
     private final String description;
 

@@ -1,5 +1,6 @@
 package org.lossmeter.agent.network;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -40,6 +41,7 @@ public final class Gateway {
   private static final int DIRECT_MIB = 512;
 
   private final List<Acceptor> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable HelperProcess helper;
 
   Gateway() {}
 
@@ -104,11 +106,10 @@ public final class Gateway {
                 JitMode.OPTIMIZING));
     command.add(directory.toString());
     Files.write(directory.resolve(CONFIGURATION_FILE), Json.toBytes(configuration));
-    LinkControl relay =
-        network
-            .startHelper(
-                new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway")
-            .openLinkControl();
+    HelperProcess started = network.startHelper(
+                new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway");
+    helper = started;
+    LinkControl relay = started.openLinkControl();
     for (Endpoint address : configuration.addresses) {
       Bootstrap bootstrap =
           new Bootstrap()
@@ -124,6 +125,12 @@ public final class Gateway {
               accepted -> Relay.joinChannels(accepted, bootstrap.connect())));
     }
     return relay;
+  }
+
+  /** Returns whether the helper has exited by itself. */
+  boolean hasFailed() {
+    HelperProcess started = helper;
+    return started != null && started.hasFailed();
   }
 
   /** Idempotent. */

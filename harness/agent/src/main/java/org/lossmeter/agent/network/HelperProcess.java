@@ -19,6 +19,7 @@ final class HelperProcess {
   private final Process process;
 
   private final String description;
+  private volatile boolean stopRequested;
 
   private HelperProcess(Process process, String description) {
     this.description = description;
@@ -62,12 +63,19 @@ final class HelperProcess {
 
   /** Lets the process exit by itself, and kills it after {@code timeout}. */
   void closeInput(Duration timeout) {
+    stopRequested = true;
     IOUtils.closeQuietly(process.getOutputStream());
     process.onExit().completeOnTimeout(process, timeout.toMillis(), TimeUnit.MILLISECONDS).join();
     stopProcess();
   }
 
+  /** Returns whether the process has exited without a request. */
+  boolean hasFailed() {
+    return !process.isAlive() && !stopRequested;
+  }
+
   void stopProcess() {
+    stopRequested = true;
     process.destroyForcibly().onExit().join();
   }
 }

@@ -233,6 +233,11 @@ public final class NamespaceBackend implements NetworkBackend {
     return machineNetwork.createDialer(plan);
   }
 
+  @Override
+  public boolean hasGatewayFailed(ProcessPlan process) {
+    return hostsByProcess.containsKey(process.name()) && gateway.hasFailed();
+  }
+
   /** Looks for the listener, because the gateway accepts every connection. */
   @Override
   public boolean acceptsConnections(Endpoint address) {

@@ -58,6 +58,11 @@ public interface NetworkBackend {
   /** Returns the dialer of the agent's own connections, which no link rule affects. */
   Dialer createDialer(AttemptPlan plan);
 
+  /** Returns whether {@code process} is reached through a gateway that has exited unexpectedly. */
+  default boolean hasGatewayFailed(ProcessPlan process) {
+    return false;
+  }
+
   /** Blocks briefly. */
   boolean acceptsConnections(Endpoint address);
 

@@ -230,6 +230,11 @@ public final class Incarnation {
     return supervisedServer == null ? 0 : supervisedServer.countUnplannedExits();
   }
 
+  /** Returns whether this process supervises a server, and has stopped it. */
+  boolean hasStoppedServer() {
+    return supervisedServer != null && supervisedServer.isStopped();
+  }
+
   /** Synchronized with {@link #planExit}, because a planned kill also ends the server. */
   private synchronized void sampleSupervisedServer(boolean lastSample) {
     if (supervisedServer != null && !exitPlanned && isAlive()) {

@@ -59,6 +59,7 @@ public final class ManagedProcess {
   private final AtomicLong unplannedExits = new AtomicLong();
   private final AtomicLong fullDiskSampleCount = new AtomicLong();
   private final AtomicLong failedVolumeSampleCount = new AtomicLong();
+  private final AtomicLong failedGatewaySampleCount = new AtomicLong();
   private final Object restoreLock = new Object();
   private volatile boolean autoRestart;
   private volatile boolean retired;
@@ -214,7 +215,8 @@ public final class ManagedProcess {
         countUnplannedFaults(),
         findRunning().map(running -> running.getStops().getStopDuration().toMillis()).orElse(0L),
         incarnations.stream().mapToLong(Incarnation::getCpuNanos).sum(),
-        incarnations.stream().mapToLong(Incarnation::getPeakResidentBytes).max().orElse(0));
+        incarnations.stream().mapToLong(Incarnation::getPeakResidentBytes).max().orElse(0),
+ findRunning().filter(Incarnation::hasStoppedServer).isPresent());
   }
 
   public Optional<ProcessFailure> findFailure() {
@@ -302,7 +304,9 @@ public final class ManagedProcess {
         UnplannedFault.Kind.DISK_FULL,
         fullDiskSampleCount.get(),
         UnplannedFault.Kind.VOLUME_FAILED,
-        sampleVolume());
+        sampleVolume(),
+        UnplannedFault.Kind.GATEWAY_FAILED,
+        failedGatewaySampleCount.addAndGet(launcher.network().hasGatewayFailed(launcher.process()) ? 1 : 0));
   }
 
   /** Returns how often the node's volume has been seen stopped or dead. */

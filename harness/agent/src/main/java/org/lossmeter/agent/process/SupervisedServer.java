@@ -50,6 +50,11 @@ final class SupervisedServer {
     return exitCount + log.getCrashCount();
   }
 
+  /** Returns whether the supervisor had stopped its server at the last sample. */
+  boolean isStopped() {
+    return log.isServerStopped();
+  }
+
   private Optional<Instance> findInstance(List<ProcessHandle> handles) {
     return findByTitle(handles, log.getPatterns().startedChildTitle())
         .flatMap(unused -> findByTitle(handles, log.getPatterns().permanentChildTitle()))

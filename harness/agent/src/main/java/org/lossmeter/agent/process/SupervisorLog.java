@@ -29,6 +29,7 @@ final class SupervisorLog {
   private long offset;
   private long crashCount;
   private boolean exitMessagePending;
+  private boolean serverStopped;
 
   /** Ignores what {@code file} already holds. */
   SupervisorLog(Path file, SupervisorPatterns patterns) {
@@ -61,6 +62,9 @@ final class SupervisorLog {
       expectCurrentExit();
       currentPid = start.group(1);
       expectedExitPids.remove(currentPid);
+      serverStopped = false;
+    } else if (patterns.stopMessage().matcher(line).find()) {
+      serverStopped = true;
     } else if (patterns.expectedExitMessage().matcher(line).find()) {
       expectCurrentExit();
     } else if (patterns.absenceMessage().matcher(line).find()) {
@@ -95,5 +99,9 @@ final class SupervisorLog {
 
   synchronized long getCrashCount() {
     return crashCount;
+  }
+
+  synchronized boolean isServerStopped() {
+    return serverStopped;
   }
 }

@@ -27,7 +27,7 @@ class SupervisedServerTest {
           Pattern.compile("crash"),
           Pattern.compile("booting"),
           Pattern.compile("stopping"),
-          Pattern.compile("stopped|reload"));
+          Pattern.compile("stopped|reload"), Pattern.compile("halted"));
 
   @ParameterizedTest
   @CsvSource({"'', 1", "demote, 0", "start 0, 0", "absent;start 0, 1", "absent;demote, 1"})
@@ -72,6 +72,19 @@ class SupervisedServerTest {
     server.recordSample(List.of(), 0, true);
 
     assertThat(server.countUnplannedExits()).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"absent, false", "halted, true", "halted;start 7, false"})
+  void serverIsStoppedUntilItsNextStart(String messages, boolean expected, @TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("log");
+    SupervisedServer server = new SupervisedServer(new SupervisorLog(file, PATTERNS));
+    Files.writeString(file, START_LINE + messages.replace(';', '\n') + "\n");
+
+    server.recordSample(List.of(), 0, false);
+
+    assertThat(server.isStopped()).isEqualTo(expected);
   }
 
   @Test

@@ -11,7 +11,7 @@ import org.lossmeter.controller.async.Futures;
  * before its crash recovery, after which it may be writable.
  */
 record RecoveryWatch(TrialContext context, String node, long restartMillis) {
-  /** Fails unless the node reports its role, or exits, within {@code failover.deadline}. */
+  /** Fails unless the node reports its role, exits or is stopped by its tool within {@code failover.deadline}. */
   CompletableFuture<Void> awaitRecovery() {
     return context
         .timers()
@@ -30,7 +30,7 @@ record RecoveryWatch(TrialContext context, String node, long restartMillis) {
         .pollProcesses(List.of(node))
         .thenCompose(
             statuses ->
-                statuses.stream().anyMatch(status -> !status.running())
+                statuses.stream().anyMatch(status -> !status.running() || status.serverStopped())
                     ? Futures.createCompleted()
                     : CompletableFuture.failedFuture(new IOException(node + " reports no role")));
   }

@@ -44,6 +44,7 @@ final class FakeAgent implements AgentPort {
   /** The time of each step's first reversal, by step name. */
   final Map<String, Long> revertedMillis = new TreeMap<>();
 
+  final Set<String> stoppedServers = new TreeSet<>();
   final Set<String> exitedProcesses = new TreeSet<>();
   final Set<String> movedProcesses = new TreeSet<>();
   boolean reachable = true;
@@ -337,7 +338,7 @@ final class FakeAgent implements AgentPort {
             : Map.of(UnplannedFault.Kind.EXITED, exited ? 1L : 0L),
         0,
         0,
-        0);
+        0, stoppedServers.contains(process.name()));
   }
 
   private CompletableFuture<Void> handleRequest(Runnable action) {

@@ -247,15 +247,13 @@ class FaultStepsTest {
     trial.electAt(13_000, "database-3", 2);
     trial.runAt(20_001, () -> trial.cluster.setPrimary("database-1", 1, "second"));
     trial.runAt(20_001, () -> trial.cluster.silentNodes.add("database-1"));
+    trial.runAt(20_001, () -> trial.agent.stoppedServers.add("database-1"));
 
     RoundObservation round = trial.runRound();
 
     assertThat(round.steps()).anyMatch(step -> step.action().equals("restart"));
     assertThat(round.read().node()).isEqualTo("database-3");
-    KnownIssue.expectFailure(
-        "stopped-before-poll",
-        "Expecting actual not to be null",
-        () -> assertThat(round.effectsEndMillis()).isNotNull());
+    assertThat(round.effectsEndMillis()).isNotNull();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.lossmeter.systemtests.trial;
 
+import org.lossmeter.agent.network.Gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -73,6 +74,23 @@ class NamespaceTrialTest {
       await()
           .atMost(LossmeterProcess.TIMEOUT)
           .until(() -> descendants.stream().allMatch(process -> readNamespace(process).isEmpty()));
+    }
+  }
+
+  @Tag("extended")
+  @Test
+  void exitOfTheGatewayIsAHarnessFailure() throws Exception {
+    try (RunningTrial trial = new RunningTrial(directory, NETWORK, "failover.deadline=5s")) {
+      ProcessHandle agent = trial.awaitLoad().get("database-1").parent().orElseThrow();
+
+      agent
+          .descendants()
+          .filter(child -> List.of(child.info().arguments().orElse(new String[0])).contains(Gateway.class.getName()))
+          .findFirst()
+          .orElseThrow()
+          .destroyForcibly();
+
+      assertThat(trial.awaitResult(4).toString()).contains("harness_failed", "gateway_failed");
     }
   }
 

@@ -20,8 +20,9 @@ class SiteTrialTest {
       delimiter = '|',
       textBlock =
           """
-          failover.require_quorum=false                          | database-2
-          database.type=redis failover.manager=sentinel-quorum   | database-2, failover-manager-1
+          replication.mode=semi-sync failover.require_quorum=false                        | database-2
+          replication.mode=semi-sync database.type=redis failover.manager=sentinel-quorum | database-2, failover-manager-1
+          replication.mode=async database.type=redis failover.manager=sentinel-quorum     | database-2, failover-manager-1
           """)
   void powerCutOfASiteLosesTheWritesUnderWayToTheOther(
       String stack, String otherMembers, @TempDir Path directory) throws IOException {
@@ -30,7 +31,6 @@ class SiteTrialTest {
         List.of(
             "conditions.sites={east: [database-1, " + otherMembers + "], west: database-3}",
             "conditions.site_latency=100ms",
-            "replication.mode=semi-sync",
             "load.rate=200",
             "fault.type=site-power-cut"));
     AdapterContractTest.assumeRunnable(overrides);
@@ -40,6 +40,7 @@ class SiteTrialTest {
       assertThat(result.at("/counts/lost").asLong())
           .isEqualTo(result.at("/loss_bounds/upper").asLong())
           .isEqualTo(result.at("/lost_by_node/database-1").asLong());
+      assertThat(result.get("reasons").toString()).doesNotContain("not_settled");
       assertThat(result.at("/rounds/0/new_primary").asText()).isEqualTo("database-3");
     }
   }
