@@ -1,5 +1,5 @@
 #!/bin/sh
-# Applies lossmeter's actions to a Patroni cluster, through ssh as root, systemd and nftables.
+# Applies lossmeter's actions to a Patroni cluster, through ssh as root, systemd, nftables and its REST API.
 # Usage: hook.sh apply|heal, or hook.sh cleanup HOST... See docs/existing-clusters.md.
 set -eu
 
@@ -16,6 +16,28 @@ start_servers() {
   run_on_hosts 'systemctl start patroni'
   for host in $hosts; do
     until pg_isready --quiet --host "$host"; do sleep 0.2; done
+  done
+}
+
+list_stuck_hosts() {
+  status=$(curl --silent --fail "http://$primary:8008/patroni")
+  for host in $hosts; do
+    case $status in
+      *"\"client_addr\": \"$host\""*) ;;
+      *) echo "$host" ;;
+    esac
+  done
+}
+
+# Patroni rewinds a former primary, but can overlook a standby that no longer streams.
+rebuild_stuck_standbys() {
+  deadline=$(($(date +%s) + 20))
+  while stuck_hosts=$(list_stuck_hosts) && [ -n "$stuck_hosts" ] && [ "$(date +%s)" -lt "$deadline" ]; do
+    sleep 0.5
+  done
+  for host in $stuck_hosts; do
+    member=$(ssh "$primary" 'patronictl list --format tsv' | awk -v host="$host" '$3 ~ "^" host "(:|$)" { print $1, $2 }')
+    echo "$member" | ssh "$primary" 'xargs patronictl reinit --force'
   done
 }
 
@@ -37,15 +59,19 @@ stall_links() {
 }
 
 hosts=$(list_hosts "${LOSSMETER_ADDRESSES:-}")
+primary=$(list_hosts "${LOSSMETER_PRIMARY_ADDRESS:-}")
 case $1:${LOSSMETER_ACTION:-}:${LOSSMETER_SIGNAL:-} in
   apply:signal:kill) run_on_hosts 'systemctl kill --signal=KILL patroni' ;;
   apply:signal:stop) run_on_hosts 'systemctl kill --signal=STOP patroni' ;;
   apply:signal:cont) run_on_hosts 'systemctl kill --signal=CONT patroni || true' ;;
   apply:signal:term) run_on_hosts 'systemctl stop patroni' ;;
   apply:link-stall:) stall_links ;;
-  apply:switchover:) ssh "$(list_hosts "$LOSSMETER_PRIMARY_ADDRESS")" 'patronictl switchover --force' ;;
-  # Patroni itself rewinds a former primary and makes it a replica.
-  apply:restart: | apply:restore:) start_servers ;;
+  apply:switchover:) ssh "$primary" 'patronictl switchover --force' ;;
+  apply:restart:) start_servers ;;
+  apply:restore:)
+    start_servers
+    rebuild_stuck_standbys
+    ;;
   heal:link-stall:)
     run_on_hosts "echo '$create_chains; flush chain ip lossmeter ${chain}_in; flush chain ip lossmeter ${chain}_out' | nft -f -"
     ;;

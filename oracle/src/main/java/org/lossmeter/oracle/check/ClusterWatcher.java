@@ -33,7 +33,9 @@ public final class ClusterWatcher implements AutoCloseable {
     this.files = files;
   }
 
-  /** Makes the first primary get dumps before a failover, because a round's read may precede one. */
+  /**
+   * Makes the first primary get dumps before a failover, because a round's read may precede one.
+   */
   public void expectSeveralRounds() {
     severalRounds = true;
   }

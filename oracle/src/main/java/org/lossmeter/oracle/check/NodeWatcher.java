@@ -81,7 +81,8 @@ final class NodeWatcher {
   }
 
   /**
-   * Dumps the node if it is writable, then pauses. The first primary needs {@code dumpsFirstPrimary}.
+   * Dumps the node if it is writable, then pauses. The first primary needs {@code
+   * dumpsFirstPrimary}.
    */
   void dumpIfWritable(boolean dumpsFirstPrimary) throws InterruptedException {
     WritablePeriod period = findOpenPeriod();

@@ -1,7 +1,5 @@
 package org.lossmeter.oracle.tap;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -9,6 +7,8 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Decodes the MySQL text protocol. */
 final class MysqlDecoder implements WireDecoder {

@@ -1,7 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import org.lossmeter.adapters.NodeResolver;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -22,7 +22,12 @@ import org.mariadb.jdbc.util.constants.ServerStatus;
 /**
  * The write path of MySQL and MariaDB. An OK packet is an ack, whether or not it was replicated.
  */
-record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> cancelQueuesByServer, AtomicBoolean poolerSeen) implements SqlDialect {
+record MysqlDialect(
+    Flavor flavor,
+    AttemptPlan plan,
+    Map<String, CancelQueue> cancelQueuesByServer,
+    AtomicBoolean poolerSeen)
+    implements SqlDialect {
   /** Raised by {@code read_only}, at the latest before the commit is logged. */
   private static final int ER_DUP_ENTRY = 1062;
 
@@ -93,11 +98,8 @@ record MysqlDialect(Flavor flavor, AttemptPlan plan, Map<String, CancelQueue> ca
    * itself.
    */
   private static boolean hasServerHandshake(SqlSession session) throws SQLException {
-    long handshakeId =
-        session.connection().unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
-    return session
-        .queryText("SELECT CONCAT('id ', CONNECTION_ID())")
-        .equals("id " + handshakeId);
+    long handshakeId = session.connection().unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
+    return session.queryText("SELECT CONCAT('id ', CONNECTION_ID())").equals("id " + handshakeId);
   }
 
   @Override

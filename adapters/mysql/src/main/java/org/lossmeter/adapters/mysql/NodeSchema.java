@@ -1,7 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.lossmeter.common.Sha256;
+
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -11,6 +11,7 @@ import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlWorkload;
+import org.lossmeter.common.Sha256;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
 

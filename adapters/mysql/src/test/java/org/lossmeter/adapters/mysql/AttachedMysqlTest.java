@@ -164,9 +164,7 @@ class AttachedMysqlTest {
         .isEqualTo(ReplicationMode.SEMI_SYNC);
     cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
     DatabaseLogin loadLogin = new MysqlToolAccess(flavor).getLoadLogin(cluster.getContext().plan());
-    cluster.assertAttachRefused(
-        "privilege(s) for this operation",
-        loadLogin);
+    cluster.assertAttachRefused("privilege(s) for this operation", loadLogin);
     cluster.assertAttachRefused(
         "Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, loadLogin.password()));
     cluster.assertAttachRefused("_enabled is ON", getLogin(), "replication.mode=async");

@@ -72,9 +72,9 @@ final class PatroniSetup {
           Pattern.compile(
               LOG_PREFIX
                   + "(database system is shut down|received SIGHUP)"
-                  + "|WARNING: Sending SIGKILL to Postmaster"), 
-// Patroni starts a stopped server again by itself.
-Pattern.compile("(?!)"));
+                  + "|WARNING: Sending SIGKILL to Postmaster"),
+          // Patroni starts a stopped server again by itself.
+          Pattern.compile("(?!)"));
 
   private static final int ETCD_PEER_PORT = 2380;
   private static final String ALTERED_FILE = "altered.conf";

@@ -1,13 +1,12 @@
 package org.lossmeter.adapters.redis;
 
-import redis.clients.jedis.exceptions.JedisConnectionException;
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import java.net.SocketTimeoutException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.BlockingTasks;
@@ -15,6 +14,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
+import redis.clients.jedis.exceptions.JedisConnectionException;
 
 /** Configures and queries the started Sentinels, of which a majority decides. */
 record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector connector)
@@ -108,7 +108,9 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
       try {
         views.add(
             connector.runQuery(
-                sentinel.name(), RedisConnector.STATUS_TIMEOUT, jedis -> jedis.sentinelMaster(GROUP_NAME)));
+                sentinel.name(),
+                RedisConnector.STATUS_TIMEOUT,
+                jedis -> jedis.sentinelMaster(GROUP_NAME)));
       } catch (IOException e) {
         boolean closed =
             e.getCause() instanceof JedisConnectionException

@@ -43,9 +43,16 @@ final class ToolSupervisor {
 
   /** A daemon's failure changes the failover as much as a server's crash. */
   static final SupervisorPatterns PATTERNS =
-      new SupervisorPatterns(NO_LINE, NO_LINE,
-          Pattern.compile("lossmeter-supervise: started the server as PID (\\d+)"), NO_LINE, NO_LINE,
-          Pattern.compile("lossmeter-supervise: the daemon exited with code [1-9]"), NO_LINE, NO_LINE, NO_LINE,
+      new SupervisorPatterns(
+          NO_LINE,
+          NO_LINE,
+          Pattern.compile("lossmeter-supervise: started the server as PID (\\d+)"),
+          NO_LINE,
+          NO_LINE,
+          Pattern.compile("lossmeter-supervise: the daemon exited with code [1-9]"),
+          NO_LINE,
+          NO_LINE,
+          NO_LINE,
           Pattern.compile("lossmeter-supervise: lossmeter-server stopped the server"));
 
   /** The scripts' directory, which is on the programs' PATH. They also keep their state there. */

@@ -81,8 +81,8 @@ final class NodeTracker {
 
   /**
    * Returns the origin of the last commit's ack, if it is not the first one. A failed lookup must
-   * not withhold the ack. Unless the route is transparent, it returns an origin without a process, or with {@link
-   * Outcomes#UNKNOWN_NODE}.
+   * not withhold the ack. Unless the route is transparent, it returns an origin without a process,
+   * or with {@link Outcomes#UNKNOWN_NODE}.
    */
   Optional<AckOrigin> findNewOrigin(long commitNanos, boolean duplicateKey) {
     if (resolver == null) {
@@ -111,8 +111,12 @@ final class NodeTracker {
       }
     } catch (SQLException | IOException e) {
       LOGGER.debug("Cannot identify the server that acknowledged a commit", e);
-      boolean mayBeFirstNode = node.equals(Outcomes.UNKNOWN_NODE) || node.equals(firstOrigin.node());
-      origin = mayBeFirstNode && dialect.hasTransparentRoute() ? firstOrigin : new AckOrigin(node, "", "");
+      boolean mayBeFirstNode =
+          node.equals(Outcomes.UNKNOWN_NODE) || node.equals(firstOrigin.node());
+      origin =
+          mayBeFirstNode && dialect.hasTransparentRoute()
+              ? firstOrigin
+              : new AckOrigin(node, "", "");
     }
     return origin.equals(firstOrigin) ? Optional.empty() : Optional.of(origin);
   }

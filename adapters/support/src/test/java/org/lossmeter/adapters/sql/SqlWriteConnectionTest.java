@@ -321,17 +321,18 @@ class SqlWriteConnectionTest {
     SqlDialect.Canceller canceller = () -> sendRequest(connectSocket(), CANCEL_REQUEST);
     return createProxy(
         SqlDialect.class,
-        Map.ofEntries(Map.entry("getBinaryLiteralPrefix", () -> "x'"),
-Map.entry("isPrimary", () -> true),
-Map.entry("prepareLoadSession", () -> false),
-Map.entry("queryServerIdentity", () -> queryIdentity(servingNode)),
-Map.entry("queryProcessIdentity", () -> queryIdentity(servingProcess)),
-Map.entry("queryOriginTerm", () -> ""),
-Map.entry("createCanceller", () -> canceller),
-Map.entry("isRejection", () -> false),
-Map.entry("isServerError", () -> false),
-Map.entry("isInTransaction", () -> inTransaction),
-Map.entry("hasTransparentRoute", () -> transparentRoute)));
+        Map.ofEntries(
+            Map.entry("getBinaryLiteralPrefix", () -> "x'"),
+            Map.entry("isPrimary", () -> true),
+            Map.entry("prepareLoadSession", () -> false),
+            Map.entry("queryServerIdentity", () -> queryIdentity(servingNode)),
+            Map.entry("queryProcessIdentity", () -> queryIdentity(servingProcess)),
+            Map.entry("queryOriginTerm", () -> ""),
+            Map.entry("createCanceller", () -> canceller),
+            Map.entry("isRejection", () -> false),
+            Map.entry("isServerError", () -> false),
+            Map.entry("isInTransaction", () -> inTransaction),
+            Map.entry("hasTransparentRoute", () -> transparentRoute)));
   }
 
   /** Every method that {@code methodsByName} omits returns null. */

@@ -49,7 +49,9 @@ public record HarnessFailureRules(
           UnplannedFault.Kind.DISK_FULL,
           Invalidity.Cause.DISK_FULL,
           UnplannedFault.Kind.VOLUME_FAILED,
-          Invalidity.Cause.VOLUME_FAILED, UnplannedFault.Kind.GATEWAY_FAILED, Invalidity.Cause.GATEWAY_FAILED);
+          Invalidity.Cause.VOLUME_FAILED,
+          UnplannedFault.Kind.GATEWAY_FAILED,
+          Invalidity.Cause.GATEWAY_FAILED);
 
   /**
    * Takes the failures from {@code trial}, except those of machines that an external step had hit.

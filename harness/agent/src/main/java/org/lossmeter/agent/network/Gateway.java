@@ -1,6 +1,5 @@
 package org.lossmeter.agent.network;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.agent.process.JavaCommands;
 import org.lossmeter.agent.process.JitMode;
@@ -106,8 +106,9 @@ public final class Gateway {
                 JitMode.OPTIMIZING));
     command.add(directory.toString());
     Files.write(directory.resolve(CONFIGURATION_FILE), Json.toBytes(configuration));
-    HelperProcess started = network.startHelper(
-                new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway");
+    HelperProcess started =
+        network.startHelper(
+            new ProcessBuilder(router.wrapAdminCommand(command)), "the namespaces' gateway");
     helper = started;
     LinkControl relay = started.openLinkControl();
     for (Endpoint address : configuration.addresses) {

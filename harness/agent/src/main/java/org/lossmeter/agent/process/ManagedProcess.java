@@ -216,7 +216,7 @@ public final class ManagedProcess {
         findRunning().map(running -> running.getStops().getStopDuration().toMillis()).orElse(0L),
         incarnations.stream().mapToLong(Incarnation::getCpuNanos).sum(),
         incarnations.stream().mapToLong(Incarnation::getPeakResidentBytes).max().orElse(0),
- findRunning().filter(Incarnation::hasStoppedServer).isPresent());
+        findRunning().filter(Incarnation::hasStoppedServer).isPresent());
   }
 
   public Optional<ProcessFailure> findFailure() {
@@ -306,7 +306,8 @@ public final class ManagedProcess {
         UnplannedFault.Kind.VOLUME_FAILED,
         sampleVolume(),
         UnplannedFault.Kind.GATEWAY_FAILED,
-        failedGatewaySampleCount.addAndGet(launcher.network().hasGatewayFailed(launcher.process()) ? 1 : 0));
+        failedGatewaySampleCount.addAndGet(
+            launcher.network().hasGatewayFailed(launcher.process()) ? 1 : 0));
   }
 
   /** Returns how often the node's volume has been seen stopped or dead. */

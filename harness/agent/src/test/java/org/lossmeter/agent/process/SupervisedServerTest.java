@@ -27,7 +27,8 @@ class SupervisedServerTest {
           Pattern.compile("crash"),
           Pattern.compile("booting"),
           Pattern.compile("stopping"),
-          Pattern.compile("stopped|reload"), Pattern.compile("halted"));
+          Pattern.compile("stopped|reload"),
+          Pattern.compile("halted"));
 
   @ParameterizedTest
   @CsvSource({"'', 1", "demote, 0", "start 0, 0", "absent;start 0, 1", "absent;demote, 1"})

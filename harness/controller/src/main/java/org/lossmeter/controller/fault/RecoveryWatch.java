@@ -11,7 +11,10 @@ import org.lossmeter.controller.async.Futures;
  * before its crash recovery, after which it may be writable.
  */
 record RecoveryWatch(TrialContext context, String node, long restartMillis) {
-  /** Fails unless the node reports its role, exits or is stopped by its tool within {@code failover.deadline}. */
+  /**
+   * Fails unless the node reports its role, exits or is stopped by its tool within {@code
+   * failover.deadline}.
+   */
   CompletableFuture<Void> awaitRecovery() {
     return context
         .timers()

@@ -171,7 +171,8 @@ class LedgerReplacementTest {
                     Map.of(),
                     0,
                     0,
-                    0, false))));
+                    0,
+                    false))));
   }
 
   private static AttemptStatus createStatus(List<ProcessStatus> processes) {

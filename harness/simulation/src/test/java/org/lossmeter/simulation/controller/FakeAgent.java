@@ -338,7 +338,8 @@ final class FakeAgent implements AgentPort {
             : Map.of(UnplannedFault.Kind.EXITED, exited ? 1L : 0L),
         0,
         0,
-        0, stoppedServers.contains(process.name()));
+        0,
+        stoppedServers.contains(process.name()));
   }
 
   private CompletableFuture<Void> handleRequest(Runnable action) {

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.Terms;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Invalidity;

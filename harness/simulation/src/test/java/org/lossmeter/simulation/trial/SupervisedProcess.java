@@ -126,7 +126,8 @@ final class SupervisedProcess implements Host {
         countUnplannedFaults(),
         0,
         0,
-        0, false);
+        0,
+        false);
   }
 
   private Map<UnplannedFault.Kind, Long> countUnplannedFaults() {

@@ -1,6 +1,5 @@
 package org.lossmeter.systemtests.trial;
 
-import org.lossmeter.agent.network.Gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.agent.network.Gateway;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.SettingsLoader;
@@ -85,7 +85,10 @@ class NamespaceTrialTest {
 
       agent
           .descendants()
-          .filter(child -> List.of(child.info().arguments().orElse(new String[0])).contains(Gateway.class.getName()))
+          .filter(
+              child ->
+                  List.of(child.info().arguments().orElse(new String[0]))
+                      .contains(Gateway.class.getName()))
           .findFirst()
           .orElseThrow()
           .destroyForcibly();
