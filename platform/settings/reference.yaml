@@ -133,9 +133,13 @@ load:
     default: 400; below 8 cores, 20 per core
     meaning: Clients
   load.rate:
-    type: [choice auto, integer 1 10000000]
+    type: [choice auto saturate, integer 1 10000000]
     default: "`auto` on real servers; else 60,000, or below 8 cores 1,500 per core"
     meaning: "Total [writes per second](workloads.md#the-rate)"
+  load.max_rate:
+    type: integer 1 10000000
+    default: with `saturate`, four times the numeric default of `load.rate`
+    meaning: "The most writes per second with which the load [saturates](workloads.md#saturation) the primary"
   load.workers:
     type: integer 1 1000
     default: one per 30,000 writes/s, from 2 to 8

@@ -25,6 +25,11 @@ public record Marker(int clientId, String step, long before, long after) {
     return roundNumber == 1 ? step : "round-" + roundNumber + "/" + step;
   }
 
+  /** Returns whether {@code name} is the {@link #WINDOW_STEP} of any round. */
+  public static boolean isWindowStep(String name) {
+    return ROUND_PREFIX.matcher(name).replaceFirst("").equals(WINDOW_STEP);
+  }
+
   /** Compares two results of {@link #qualifyStep}. */
   static boolean haveSameRound(String firstName, String secondName) {
     int prefixLength = firstName.indexOf('/') + 1;

@@ -62,6 +62,11 @@ public record TrialRecord(
         .map(text -> Durations.parse(text).toMillis());
   }
 
+  /** Returns whether the load added writes beyond its schedule, whose acks the counters include. */
+  public boolean hasSaturatingLoad() {
+    return settings.at("/load/max_rate").asLong() > 0;
+  }
+
   /** Returns whether a controller recorded the sealed ledger, and could not read the primary. */
   public boolean hasFailedFinalRead() {
     return invalidity != null && seal != null && !invalidity.afterFinalRead();

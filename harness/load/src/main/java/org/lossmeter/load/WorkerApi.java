@@ -29,9 +29,13 @@ public interface WorkerApi {
 
   /**
    * Notes each client's last sequence number that reached its socket. The load does not pause.
-   * Returns the counters at that instant.
+   * Returns the counters at that instant. With {@code load.max_rate}, the marker of a round's
+   * window starts the extra writes, so no window lacks them.
    */
   CompletableFuture<WorkerStatus> markBefore(String step);
+
+  /** Stops the extra writes until the next round's window. */
+  CompletableFuture<Void> endSaturation();
 
   /**
    * Records both markers of {@code step}, provided that this process took the first one. Returns

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param elapsedMillis the position in the load's schedule; 0 before the start
  * @param scheduledSlots this worker's slots since the load started, also before this process did
- * @param offeredSlots {@code sent + skipped}
+ * @param offeredSlots the slots that were sent or skipped
+ * @param sent includes the extra writes that saturate the primary, which have no slot
  * @param skipped slots that passed while their client had no usable connection
  * @param ledgerStallMillis how long some client could not send because its reservation was
  *     uncommitted

@@ -12,6 +12,8 @@ import org.lossmeter.common.Endpoint;
  * The {@code load.*} settings.
  *
  * @param autoRate whether the rate is still to be measured, with {@code rate} as its upper limit
+ * @param maxRate the upper limit of the rate at which the load saturates the primary around each
+ *     fault; 0 if the load keeps to {@code rate}
  * @param onTimeout null for the database's default: both if it can cancel a statement, or else
  *     close
  * @param writesPerCommit the largest batch; null, like {@code workload}, without transactions
@@ -24,6 +26,7 @@ public record LoadSettings(
     int workers,
     long rate,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean autoRate,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long maxRate,
     @Nullable Duration duration,
     @Nullable Long writes,
     List<LoadStage> stages,
@@ -90,13 +93,30 @@ public record LoadSettings(
   }
 
   @JsonIgnore
+  public boolean isSaturating() {
+    return maxRate > 0;
+  }
+
+  /** Includes the writes that saturate the primary. */
+  @JsonIgnore
   public long getPeakRate() {
+    return Math.max(maxRate, getPeakScheduledRate());
+  }
+
+  @JsonIgnore
+  public long getPeakScheduledRate() {
     return stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
   }
 
-  /** Returns the number of writes that the whole load schedules. */
+  /** Returns the most writes that the whole load issues. */
   public long computeWriteCount() {
-    return Math.round(computeSlotsThrough(computeDuration().toNanos()));
+    return computeWriteCount(computeDuration());
+  }
+
+  /** Returns the most writes that the load issues in its first {@code length}. */
+  public long computeWriteCount(Duration length) {
+    long nanos = length.toNanos();
+    return Math.round(Math.max(computeSlotsThrough(nanos), nanos / 1e9 * maxRate));
   }
 
   public double computeMeanPayloadBytes() {

@@ -66,6 +66,9 @@ public record RoundSchedule(TrialSettings settings) {
 
   /** Returns the shortest load between a restore and the next round's first step. */
   public Duration computeSteadyTime() {
+    if (settings.load().isSaturating()) {
+      return Duration.ofMillis(MAX_STEADY_MILLIS);
+    }
     long intervalMillis = settings.load().computeDuration().toMillis() / settings.fault().count();
     return Duration.ofMillis(
         Math.max(MIN_STEADY_MILLIS, Math.min(MAX_STEADY_MILLIS, intervalMillis)));
@@ -99,7 +102,7 @@ public record RoundSchedule(TrialSettings settings) {
   /** Returns how many writes the load probably issues at most. It does not depend on the seed. */
   public long estimateWriteCount() {
     LoadSettings load = settings.load();
-    return Math.round(load.computeSlotsThrough(coverRounds(load.computeDuration()).toNanos()));
+    return load.computeWriteCount(coverRounds(load.computeDuration()));
   }
 
   /** Returns how many rounds probably fit into the ledger. It does not depend on the seed. */

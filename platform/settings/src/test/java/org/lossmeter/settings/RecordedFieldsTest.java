@@ -37,7 +37,7 @@ class RecordedFieldsTest {
               "database={type: routed, nodes: 5, tls: true, configuration: production, binaries: next}",
               "failover.toggle_semi_sync=true",
               "conditions={sites: {east: [database-1, database-2, database-3], west: [database-4, database-5]}, site_latency: 5ms}",
-              "load={rate: auto, workload: transfer, retries: 2, on_timeout: close, tap: 'a:1'}",
+              "load={rate: saturate, workload: transfer, retries: 2, on_timeout: close, tap: 'a:1'}",
               "fault={type: one-way-partition, direction: inbound, duration: 5s, at: 1s}"),
           List.of(
               "database={type: routed, nodes: 5, log_retention_bytes: 1000}",

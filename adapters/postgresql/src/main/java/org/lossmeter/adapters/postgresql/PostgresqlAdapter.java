@@ -195,7 +195,7 @@ public final class PostgresqlAdapter
     LoadSettings load = settings.load();
     int maxPayloadBytes =
         load.payloadBytes().stream().mapToInt(PayloadSize::bytes).max().orElseThrow();
-    double writeCount = load.computeSlotsThrough(load.computeDuration().toNanos());
+    double writeCount = (double) load.computeWriteCount();
     return new ResourceEstimate(
         IDLE_CORES + load.getPeakRate() * CORE_SECONDS_PER_WRITE,
         BASE_MEMORY_BYTES + load.clients() * MEMORY_BYTES_PER_CLIENT,

@@ -17,10 +17,13 @@ import org.lossmeter.recording.history.RoundSamples;
 /** Looks up one round's samples as sets of times. It draws no conclusion. Immutable. */
 final class LoadTimeline {
   private final RoundSamples samples;
+  private final boolean saturating;
   private final Map<String, List<LoadSample>> loadByWorker;
   private final Map<String, List<ProbeSample>> probesByWorker;
 
-  LoadTimeline(RoundSamples samples) {
+  /** With {@code saturating}, the samples' acks include those of writes beyond the schedule. */
+  LoadTimeline(RoundSamples samples, boolean saturating) {
+    this.saturating = saturating;
     this.samples = samples;
     loadByWorker =
         samples.loadSamples().stream().collect(Collectors.groupingBy(LoadSample::worker));
@@ -69,8 +72,13 @@ final class LoadTimeline {
           Math.min(endMillis, sample.endMillis()) - Math.max(startMillis, sample.startMillis());
       if (overlapMillis > 0) {
         double share = (double) overlapMillis / (sample.endMillis() - sample.startMillis());
-        expectedCount += share * (double) (sample.scheduled() - sample.stalled());
-        ackCount += share * (double) sample.countAcks();
+        long expected = sample.scheduled() - sample.stalled();
+        expectedCount += share * (double) expected;
+        // Extra acks do not make up for the idle time of another sample.
+        ackCount +=
+            share
+                * (double)
+                    (saturating ? Math.min(expected, sample.countAcks()) : sample.countAcks());
       }
     }
     return Math.round(

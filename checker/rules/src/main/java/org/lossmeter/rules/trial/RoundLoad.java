@@ -46,7 +46,7 @@ public record RoundLoad(
     return new RoundLoad(
         facts,
         observed,
-        new LoadTimeline(observed.samples()),
+        new LoadTimeline(observed.samples(), trial.hasSaturatingLoad()),
         reports.listBetween(startMillis - CLOCK_TOLERANCE_MILLIS, observed.samples().endMillis()),
         trial.settings().at("/database").hasNonNull("endpoint")
             || !facts.topology().listProcesses(ProcessKind.ROUTER).isEmpty(),

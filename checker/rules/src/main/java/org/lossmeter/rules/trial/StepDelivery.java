@@ -32,10 +32,12 @@ record StepDelivery(RoundRules round, LoadInterval window) {
     long ackCount = round.getAcks(primary).intersect(writes).getCardinality();
     boolean first = round.observed().findFirstInjection().filter(step::equals).isPresent();
     long windowIdleMillis = first ? Math.max(0, window.computeIdleMillis(primary)) : 0;
+    long expectedCount =
+        round.rounds().recording.trial().hasSaturatingLoad()
+            ? Math.max(window.countExpectedAcks(), window.countAcks(primary))
+            : window.countExpectedAcks();
     return windowIdleMillis
         + delayMillis
-        - ackCount
-            * window.countIncrease(LoadObservation::millis)
-            / Math.max(1, window.countExpectedAcks());
+        - ackCount * window.countIncrease(LoadObservation::millis) / Math.max(1, expectedCount);
   }
 }

@@ -59,7 +59,7 @@ public final class LoadHistory {
     return new LoadObservation(
         millis,
         Math.max(dueSlots, sumCounter(byWorker, WorkerStatus::scheduledSlots)),
-        sumCounter(byStream, WorkerStatus::sent),
+        sumCounter(byStream, status -> status.offeredSlots() - status.skipped()),
         sumCounter(byStream, WorkerStatus::skipped),
         sumCounter(byStream, status -> status.slots().stalled()),
         sumCounter(byStream, WorkerStatus::ledgerStallMillis),

@@ -299,6 +299,15 @@ public final class WorkerGroup {
         .thenRun(() -> {});
   }
 
+  /** Returns the load to its scheduled rate. A worker that misses this only slows the restore. */
+  public void endSaturation() {
+    if (load.isSaturating()) {
+      timers.superviseTask(
+          timers.collectConfirmations(
+              workers.keySet(), STATUS_TIMEOUT, name -> getWorker(name).endSaturation()));
+    }
+  }
+
   /** Has every worker take the checkpoint {@code name}, and fails unless all of them confirm it. */
   public CompletableFuture<List<Checkpoint>> takeCheckpoints(String name) {
     return timers.awaitReply(

@@ -275,6 +275,7 @@ final class FaultStage {
 
   private CompletableFuture<RoundReport> finishStage(boolean completed, boolean effectsEnded) {
     effectsLasting = false;
+    context.workers().endSaturation();
     Long effectsEndMillis = effectsEnded ? Long.valueOf(context.clock().getMillis()) : null;
     CompletableFuture<Optional<HarnessObservation>> harness = observeHarness(completed);
     CompletableFuture<RoundSamples> collected = collectSamples();

@@ -32,6 +32,7 @@ final class ClientConnection implements WriteListener {
   /** Per write, oldest first: {@code sentMicros << CLIENT_INDEX_BITS | clientIndex}. */
   private final LongArrayQueue inFlight = new LongArrayQueue();
 
+  private @Nullable SaturationWindow window;
   private @Nullable WriteConnection connection;
   private @Nullable RetryQueue retries;
   private int newestClientIndex;
@@ -85,6 +86,14 @@ final class ClientConnection implements WriteListener {
   /** Returns whether the connection can take a write now. */
   boolean isWritable() {
     return connection != null && isOpen() && connection.isWritable();
+  }
+
+  /** Returns whether the connection can take a write beyond the schedule now. */
+  boolean hasSpareCapacity() {
+    if (window == null) {
+      window = new SaturationWindow();
+    }
+    return window.hasRoom(inFlight.size()) && isWritable() && !isThrottled() && !isStalled();
   }
 
   boolean isThrottled() {
@@ -224,6 +233,9 @@ final class ClientConnection implements WriteListener {
     long write = inFlight.removeLong();
     if (outcome == Outcome.ACKNOWLEDGED) {
       acks.recordAck(origin.node(), write >> CLIENT_INDEX_BITS, nowMicros, cancelling);
+      if (window != null) {
+        window.recordAck(nowMicros - (write >> CLIENT_INDEX_BITS), inFlight.size() + 1);
+      }
     }
     if (retries != null) {
       retries.finishAttempt(outcome, origin, isStalled(), nowMicros);

@@ -18,13 +18,20 @@ import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.TrialSettings;
 
-/** The open loop: gives each due slot to a random client, whatever became of its earlier writes. */
+/**
+ * The open loop: gives each due slot to a random client, whatever became of its earlier writes.
+ * While it saturates the primary, it adds extra writes, which have no slot and are in no {@link
+ * SlotCounters} but the acks.
+ */
 final class LoadGenerator {
   /** Older slots are dropped, so a pause causes no unbounded burst. */
   static final long MAX_LATENESS_MICROS = 250_000;
 
   /** Bounds the memory for a database that reads without replying. Further slots are skipped. */
   private static final long MAX_WRITES_IN_FLIGHT = 4_000_000;
+
+  /** Extra writes that a late tick missed are not made up for. */
+  private static final long MAX_EXTRA_INTERVAL_MICROS = 10_000;
 
   private final LoadSettings load;
   private final int[] clientIds;
@@ -46,6 +53,10 @@ final class LoadGenerator {
   private long unreservedCount;
   private long stalledSkipCount;
   private long stallMicros;
+  private boolean saturating;
+  private long extraCount;
+  private long extraMicros;
+  private long scheduledAtExtraCount;
 
   /** Keeps the slot count continuous when a rate change arrives after its time. */
   private long slotOffset;
@@ -111,7 +122,7 @@ final class LoadGenerator {
     lateCount += firstSlot - scheduledCount;
     long previousUnreservedCount = unreservedCount;
     for (long slot = firstSlot; slot < dueCount; slot++) {
-      if (sentCount - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
+      if (getSentCount() - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
         backpressureCount++;
       } else if (ledgerWritable) {
         offerSlot(clientSampler.sample(), nowMicros);
@@ -119,8 +130,7 @@ final class LoadGenerator {
         unreservedCount++;
       }
     }
-    unflushed.forEach(ClientConnection::flushWrites);
-    unflushed.clear();
+    flushConnections();
     if (unreservedCount > previousUnreservedCount) {
       // The time of the slots that were dropped as late is not the ledger's.
       stallMicros +=
@@ -130,12 +140,50 @@ final class LoadGenerator {
     elapsedMicros = newElapsedMicros;
   }
 
+  /** Has no effect without {@code load.max_rate}. */
+  void setSaturating(boolean enabled) {
+    saturating = enabled && load.isSaturating();
+  }
+
+  /**
+   * Offers what {@code load.max_rate} leaves of the time since the last call to random clients.
+   * Those without spare capacity send nothing. Call it after {@link #sendDueWrites}.
+   */
+  void sendExtraWrites(long nowMicros, long resolvedCount) {
+    long startMicros = Math.max(extraMicros, nowMicros - MAX_EXTRA_INTERVAL_MICROS);
+    long slotCount = scheduledCount - scheduledAtExtraCount;
+    extraMicros = nowMicros;
+    scheduledAtExtraCount = scheduledCount;
+    if (!saturating || getSentCount() - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
+      return;
+    }
+    double writesPerMicro = workerShare * load.maxRate() / 1e6;
+    long offerCount =
+        (long) (writesPerMicro * nowMicros) - (long) (writesPerMicro * startMicros) - slotCount;
+    for (long offer = 0; offer < offerCount; offer++) {
+      int clientIndex = clientSampler.sample();
+      ClientConnection connection = pool.findConnection(clientIndex);
+      if (connection != null
+          && connection.hasSpareCapacity()
+          && sendWrite(connection, clientIndex, nowMicros)) {
+        extraCount++;
+      }
+    }
+    flushConnections();
+  }
+
+  private void flushConnections() {
+    unflushed.forEach(ClientConnection::flushWrites);
+    unflushed.clear();
+  }
+
   long getScheduledCount() {
     return scheduledCount;
   }
 
+  /** Includes the extra writes. */
   long getSentCount() {
-    return sentCount;
+    return sentCount + extraCount;
   }
 
   /** {@code stalledWriteCount} is the number of sent writes that {@code conditions} stalled. */
@@ -173,17 +221,25 @@ final class LoadGenerator {
       }
       return;
     }
+    if (sendWrite(connection, clientIndex, nowMicros)) {
+      sentCount++;
+    } else {
+      unreservedCount++;
+    }
+  }
+
+  /** Returns false if the client's reservation is used up. */
+  private boolean sendWrite(ClientConnection connection, int clientIndex, long nowMicros) {
     long sequence = journal.issueSequence(clientIndex);
     if (sequence == ClientJournal.NOT_RESERVED) {
-      unreservedCount++;
-      return;
+      return false;
     }
     markFile.storeMark(clientIndex, sequence);
     if (connection.addWrite(clientIndex, nowMicros)) {
       unflushed.add(connection);
     }
     probeGenerator.sendProbe(connection, clientIds[clientIndex], sequence);
-    sentCount++;
+    return true;
   }
 
   private long countSlots(long micros) {

@@ -57,6 +57,9 @@ final class ReservationWindows {
 
   /** A burst does not exceed the peak rate's reservation, which would outlast that burst. */
   private long countWrites(RateSchedule schedule, long elapsedNanos) {
+    if (load.isSaturating()) {
+      return maxWriteCount;
+    }
     double slots =
         schedule.computeSlotsThrough(load, elapsedNanos + reservationNanos)
             - schedule.computeSlotsThrough(load, elapsedNanos);

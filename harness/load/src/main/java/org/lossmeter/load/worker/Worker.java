@@ -33,6 +33,7 @@ import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
+import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
@@ -255,6 +256,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     }
     journal.markBefore(step, queuedCounts);
     acks.handleMarker(step, readClockMicros());
+    if (Marker.isWindowStep(step)) {
+      generator.setSaturating(true);
+    }
     return CompletableFuture.completedFuture(createStatus());
   }
 
@@ -265,6 +269,12 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       journal.markAfter(step);
     }
     return CompletableFuture.completedFuture(createStatus());
+  }
+
+  @Override
+  public CompletableFuture<Void> endSaturation() {
+    generator.setSaturating(false);
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override
@@ -342,6 +352,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     try {
       generator.sendDueWrites(
           elapsedMicros, nowMicros, recorder.getResolvedCount(), ledger.isWritable());
+      if (ledger.isWritable()) {
+        generator.sendExtraWrites(nowMicros, recorder.getResolvedCount());
+      }
       if (application != null && ledger.isWritable()) {
         application.sendDueWrites(
             elapsedMicros - LoadGenerator.MAX_LATENESS_MICROS, elapsedMicros, nowMicros);
@@ -409,7 +422,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         TimeUnit.MICROSECONDS.toMillis(elapsedMicros),
         generator.getScheduledCount(),
         slots.sent() + skippedCount,
-        slots.sent(),
+        generator.getSentCount(),
         slots.acknowledged(),
         recorder.getCount(Outcome.UNANSWERED),
         recorder.getCount(Outcome.REJECTED),
@@ -420,7 +433,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         recorder.summarizeCommitLatency(),
         recorder.summarizeWriteLatency(),
         slots,
-        slots.sent() - recorder.getResolvedCount() - stalledInFlightCount,
+        generator.getSentCount() - recorder.getResolvedCount() - stalledInFlightCount,
         generator.getSchedule(),
         Optional.ofNullable(pool.findSetupFailure()).orElse(sampler.findSetupFailure()),
         pool.getLimitRefusalCount());

@@ -5,6 +5,7 @@ import static org.lossmeter.common.Numbers.formatCount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import org.lossmeter.recording.LoadEvidence;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadInterval;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -176,6 +178,9 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
 
   private String describeDelivery() {
     Observations observations = trial.observations();
+    if (observations != null && trial.hasSaturatingLoad()) {
+      return describeSaturation(observations);
+    }
     if (observations != null) {
       return (observations.rateMeasured() ? ", chosen by load.rate: auto" : "")
           + "; sent "
@@ -189,6 +194,30 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
         : "; "
             + formatCount(load.skippedSlots(), "scheduled write")
             + " skipped without a connection";
+  }
+
+  private String describeSaturation(Observations observations) {
+    LongSummaryStatistics rates = new LongSummaryStatistics();
+    for (RoundObservation round : observations.rounds()) {
+      if (round.windowStart() != null && round.faultStart() != null) {
+        LoadInterval window = new LoadInterval(round.windowStart(), round.faultStart());
+        rates.accept(
+            1000
+                * window.countIncrease(LoadObservation::countAcknowledged)
+                / Math.max(1, window.countIncrease(LoadObservation::millis)));
+      }
+    }
+    String limit =
+        "; around each fault, up to "
+            + formatCount(trial.settings().at("/load/max_rate").asLong())
+            + " writes/s";
+    if (rates.getCount() == 0) {
+      return limit;
+    }
+    return limit
+        + ", of which the primary acknowledged "
+        + (rates.getMin() == rates.getMax() ? "" : formatCount(rates.getMin()) + " to ")
+        + formatCount(rates.getMax());
   }
 
   private static String describeVersions(List<ServerObservation> servers) {

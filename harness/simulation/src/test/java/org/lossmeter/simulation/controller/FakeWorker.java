@@ -161,6 +161,11 @@ final class FakeWorker implements WorkerApi {
   }
 
   @Override
+  public CompletableFuture<Void> endSaturation() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Void> setRateSchedule(RateSchedule newSchedule) {
     schedule = newSchedule;
     return Futures.createCompleted();

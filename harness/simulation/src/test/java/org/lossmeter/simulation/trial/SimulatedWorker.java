@@ -118,6 +118,11 @@ final class SimulatedWorker implements WorkerApi {
   }
 
   @Override
+  public CompletableFuture<Void> endSaturation() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Void> setRateSchedule(RateSchedule newSchedule) {
     schedule = newSchedule;
     return CompletableFuture.completedFuture(null);

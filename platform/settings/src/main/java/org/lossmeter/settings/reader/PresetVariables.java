@@ -159,7 +159,7 @@ final class PresetVariables {
     values.put("past_commit", Durations.format(commitInterval.plus(COMMIT_MARGIN)));
     long rate =
         database.resolveType().sustainsDefaultRate() && !load.autoRate()
-            ? load.getPeakRate()
+            ? load.getPeakScheduledRate()
             : ASSUMED_RATE;
     int headerBytes =
         database.type().equals(DatabaseSettings.DEFAULT_TYPE)

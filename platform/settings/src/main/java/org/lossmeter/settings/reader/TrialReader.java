@@ -36,6 +36,10 @@ public final class TrialReader {
   private static final int FULL_LOAD_CORES = 8;
   private static final int MAX_WRITES_PER_COMMIT = 10_000;
   private static final int MAX_RATE = 10_000_000;
+
+  /** The default {@code load.max_rate}, as a multiple of the default numeric rate. */
+  private static final int SATURATION_FACTOR = 4;
+
   private static final int MAX_PAYLOAD_BYTES = 16_384;
 
   private TrialReader() {}
@@ -334,9 +338,16 @@ public final class TrialReader {
     boolean fullLoad = cores >= FULL_LOAD_CORES;
     int clients = section.getInt("load.clients", fullLoad ? 400 : 20 * cores, 1, 100_000);
     Optional<Value> rateValue = section.findValue("load.rate");
-    Optional<Value> fixedRate = rateValue.filter(value -> !value.isWord("auto"));
+    boolean saturates = rateValue.filter(value -> value.isWord("saturate")).isPresent();
+    Optional<Value> fixedRate = rateValue.filter(value -> !saturates && !value.isWord("auto"));
+    int defaultRate = fullLoad ? 60_000 : 1_500 * cores;
+    int maxRate =
+        section.getInt(
+            "load.max_rate", saturates ? SATURATION_FACTOR * defaultRate : 0, 1, MAX_RATE);
     int rate =
-        fixedRate.map(value -> value.asInt(1, MAX_RATE)).orElse(fullLoad ? 60_000 : 1_500 * cores);
+        fixedRate
+            .map(value -> value.asInt(1, MAX_RATE))
+            .orElse(maxRate > 0 ? Math.min(maxRate, defaultRate) : defaultRate);
     List<LoadStage> stages =
         section.getList("load.stages", MAX_LIST_SIZE, stage -> readStage(stage, rate));
 
@@ -352,7 +363,14 @@ public final class TrialReader {
             && stages.isEmpty();
     // One worker thread sustains well over 30,000 writes/s.
     long peakRate = stages.stream().mapToLong(LoadStage::rate).max().orElse(rate);
-    int defaultWorkers = (int) Math.min(clients, Math.max(2, Math.min(8, peakRate / 30_000)));
+    int defaultWorkers =
+        (int) Math.min(clients, Math.max(2, Math.min(8, Math.max(maxRate, peakRate) / 30_000)));
+    if (maxRate < peakRate) {
+      refuseValues(
+          section,
+          "must be at least the scheduled rate of " + peakRate + " writes/s",
+          "load.max_rate");
+    }
     boolean transactional = database.resolveType().hasTransactions();
     if (!transactional) {
       refuseValues(
@@ -394,6 +412,7 @@ public final class TrialReader {
         section.getInt("load.workers", defaultWorkers, 1, Math.min(clients, 1_000)),
         rate,
         autoRate,
+        maxRate,
         lengths.isEmpty()
             ? Duration.ofSeconds(20)
             : section.findDuration("load.duration", "100ms", "168h").orElse(null),
