@@ -5,7 +5,7 @@
 | A MySQL router or application could log in as the administrator | Both accounts had the attempt's token as their password | The load's password is a SHA-256 digest of the token | `AttachedMysqlTest` |
 | `not_settled` after a tool stopped a restarted primary | The restart waited for a role or an exit, and the supervisor outlives its server | The supervisor logs the stop, and the agent reports it. A marker file was rejected, because a stalled volume would block the agent's status | `FaultStepsTest`, `SupervisedServerTest` |
 | One failed lookup of an ack's node raised the upper bound to every ack | The lookup is a second round trip, which the fault interrupts | See below | `SqlWriteConnectionTest` |
-| `not_settled` after a site lost its Sentinel | Any Sentinel without a reply counted as electing | A minority that closes the connection is left out. Restarting it in the preset would not have helped a user's own steps | `SiteTrialTest` |
+| `not_settled` after a site lost its Sentinel | Any Sentinel without a reply counted as electing | A minority whose exit the agent confirms is left out. Taking a closed connection as that evidence failed, because a machine without power is silent. Restarting it in the preset would not have helped a user's own steps | `SiteTrialTest` |
 | A killed gateway was `no_primary`, which blames the database | Nothing watched that process | It is a machine failure, like a failed volume | `NamespaceTrialTest` |
 
 ## The lookup

@@ -2,6 +2,7 @@ package org.lossmeter.adapter;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +22,13 @@ public interface ManagerClient extends ManagerApi {
    */
   default boolean isElectionUnderWay() throws IOException {
     return false;
+  }
+
+  /**
+   * Like {@link #isElectionUnderWay()}, but need not ask {@code exitedProcesses}, which are down.
+   */
+  default boolean isElectionUnderWay(Set<String> exitedProcesses) throws IOException {
+    return isElectionUnderWay();
   }
 
   @Override

@@ -1,12 +1,11 @@
 package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.BlockingTasks;
@@ -14,7 +13,6 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
-import redis.clients.jedis.exceptions.JedisConnectionException;
 
 /** Configures and queries the started Sentinels, of which a majority decides. */
 record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector connector)
@@ -75,10 +73,25 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
     }
   }
 
-  /** A Sentinel that has not yet learned of a failover has an older configuration epoch. */
   @Override
   public boolean isElectionUnderWay() throws IOException {
-    List<Map<String, String>> views = queryRunningViews();
+    return isElectionUnderWay(Set.of());
+  }
+
+  /**
+   * A Sentinel that has not yet learned of a failover has an older configuration epoch. Without a
+   * majority, the others may all have missed one.
+   */
+  @Override
+  public boolean isElectionUnderWay(Set<String> exitedProcesses) throws IOException {
+    List<ProcessPlan> running =
+        listSentinels().stream()
+            .filter(process -> !exitedProcesses.contains(process.name()))
+            .toList();
+    if (2 * running.size() <= listSentinels().size()) {
+      throw new IOException("no majority of the Sentinels is running");
+    }
+    List<Map<String, String>> views = queryEach(running, jedis -> jedis.sentinelMaster(GROUP_NAME));
     return views.stream().map(view -> view.getOrDefault("config-epoch", "")).distinct().count() > 1
         || views.stream()
             .anyMatch(
@@ -97,40 +110,18 @@ record Sentinel(AttemptPlan plan, LocalConfiguration machine, RedisConnector con
                 jedis -> jedis.sentinelFailover(GROUP_NAME)));
   }
 
-  /**
-   * Omits a minority of Sentinels that refuse or close the connection, because those do not run. A
-   * silent one may still lead a failover, so it fails the query.
-   */
-  private List<Map<String, String>> queryRunningViews() throws IOException {
-    List<Map<String, String>> views = new ArrayList<>();
-    int failureCount = 0;
-    for (ProcessPlan sentinel : listSentinels()) {
-      try {
-        views.add(
-            connector.runQuery(
-                sentinel.name(),
-                RedisConnector.STATUS_TIMEOUT,
-                jedis -> jedis.sentinelMaster(GROUP_NAME)));
-      } catch (IOException e) {
-        boolean closed =
-            e.getCause() instanceof JedisConnectionException
-                && ExceptionUtils.indexOfType(e, SocketTimeoutException.class) < 0;
-        failureCount++;
-        if (!closed || 2 * failureCount >= listSentinels().size()) {
-          throw e;
-        }
-      }
-    }
-    return views;
-  }
-
   private List<Map<String, String>> queryViews() throws IOException {
     return queryAll(jedis -> jedis.sentinelMaster(GROUP_NAME));
   }
 
   private <T> List<T> queryAll(RedisConnector.Query<T> query) throws IOException {
+    return queryEach(listSentinels(), query);
+  }
+
+  private <T> List<T> queryEach(List<ProcessPlan> sentinels, RedisConnector.Query<T> query)
+      throws IOException {
     List<T> replies = new ArrayList<>();
-    for (ProcessPlan sentinel : listSentinels()) {
+    for (ProcessPlan sentinel : sentinels) {
       replies.add(connector.runQuery(sentinel.name(), RedisConnector.STATUS_TIMEOUT, query));
     }
     return replies;

@@ -63,6 +63,7 @@ public final class ProcessPorts {
             new RemoteCluster(
                 observer,
                 manager,
+                new ElectionQuery(plan, manager, agents),
                 new ServerInspection(plan, agents, adapterContext.localConfiguration()),
                 new ToolSetup(plan, agents),
                 thread.getLoop())),

@@ -14,6 +14,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 final class RemoteCluster implements ClusterPort {
   private final ClusterObserver observer;
   private final ManagerClient manager;
+  private final ElectionQuery elections;
   private final ServerInspection inspection;
   private final ToolSetup toolSetup;
   private final EventLoop loop;
@@ -21,6 +22,7 @@ final class RemoteCluster implements ClusterPort {
   RemoteCluster(
       ClusterObserver observer,
       ManagerClient manager,
+      ElectionQuery elections,
       ServerInspection inspection,
       ToolSetup toolSetup,
       EventLoop loop) {
@@ -29,6 +31,7 @@ final class RemoteCluster implements ClusterPort {
     this.inspection = inspection;
     this.observer = observer;
     this.manager = manager;
+    this.elections = elections;
   }
 
   @Override
@@ -62,7 +65,7 @@ final class RemoteCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<Boolean> isElectionUnderWay() {
-    return BlockingTasks.callAsync(manager::isElectionUnderWay);
+    return BlockingTasks.callAsync(elections::isElectionUnderWay);
   }
 
   @Override

@@ -86,9 +86,7 @@ class NamespaceTrialTest {
       agent
           .descendants()
           .filter(
-              child ->
-                  List.of(child.info().arguments().orElse(new String[0]))
-                      .contains(Gateway.class.getName()))
+              child -> ServerPowerCutTest.readCommandLine(child).contains(Gateway.class.getName()))
           .findFirst()
           .orElseThrow()
           .destroyForcibly();

@@ -224,7 +224,7 @@ class ServerPowerCutTest {
   }
 
   /** {@code ProcessHandle.info} truncates a long command line. */
-  private static String readCommandLine(ProcessHandle process) {
+  static String readCommandLine(ProcessHandle process) {
     try {
       return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
     } catch (IOException exited) {
