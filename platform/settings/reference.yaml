@@ -32,9 +32,13 @@ database:
     values: local name
     meaning: Your [server files](server-configuration.md)
   database.binaries:
+    type: list name
+    values: local name, or one per node
+    meaning: "The entry of `binary_directories` whose [programs](databases.md#several-versions) the servers run"
+  database.upgrade_binaries:
     type: name
     values: local name
-    meaning: "The entry of `binary_directories` whose [programs](databases.md#several-versions) the servers run"
+    meaning: "The programs that a node runs after its restart in a [rolling upgrade](databases.md#several-versions)"
   database.settings.NAME:
     type: text
     values: text

@@ -47,7 +47,7 @@ public final class Adapters {
     if (settings.database().cluster() != null) {
       requireCapability(adapter, Capability.ATTACHED_CLUSTER, "database.cluster");
     }
-    if (settings.database().binaries() != null
+    if (!settings.database().binaries().isEmpty()
         && settings.database().type().equals(DatabaseSettings.DEFAULT_TYPE)) {
       throw new UsageException("database.binaries needs a real database.type");
     }
@@ -97,7 +97,7 @@ public final class Adapters {
               new ClusterSteps(settings).checkActions(cluster);
             },
             () -> {
-              find(settings.database().type()).checkMachine(settings, configuration);
+              new ServerVersions(settings, configuration).checkInstallations();
               findFailoverTool(settings).checkMachine(settings, configuration);
             });
   }
@@ -115,7 +115,9 @@ public final class Adapters {
     LocalConfiguration configuration = machine.selectBinaries(settings);
     checkMachine(settings, configuration);
     DatabaseAdapter adapter = find(settings.database().type());
-    ConfigurationInspection inspection = inspectServers(adapter, settings, configuration);
+    ConfigurationInspection inspection =
+        inspectServers(adapter, settings, configuration)
+            .withUpgradeVersion(new ServerVersions(settings, configuration).queryUpgradeVersion());
     return findFailoverTool(settings) instanceof LocalTool tool
         ? inspection.withTool(tool.inspectDefinition(settings, configuration))
         : inspection;

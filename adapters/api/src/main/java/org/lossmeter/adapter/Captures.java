@@ -4,14 +4,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.ServiceLoader;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.CommitOverride;
 import org.lossmeter.settings.ClusterCapture;
@@ -21,8 +15,6 @@ import org.lossmeter.settings.TrialSettings;
 
 /** Takes the capture of a running cluster, and refuses a trial that cannot reproduce one. */
 public final class Captures {
-  private static final Pattern VERSION = Pattern.compile("(?<=^|[ =v])\\d+(\\.\\d+)+");
-
   private Captures() {}
 
   /** Reads the cluster that {@code database.cluster} names. */
@@ -51,13 +43,15 @@ public final class Captures {
   static void checkServers(ClusterCapture capture, LocalConfiguration machine) throws IOException {
     ClusterCapturer capturer = findCapturer(capture.type());
     int numberCount = capturer.countSeriesNumbers();
-    String series = parseSeries(capturer.queryProgramVersion(capture.type(), machine), numberCount);
+    String series =
+        ServerVersions.parseSeries(
+            capturer.queryProgramVersion(capture.type(), machine), numberCount);
     List<String> errors = new ArrayList<>();
     capture
         .unsupported()
         .forEach(text -> errors.add("a trial cannot reproduce the capture: " + text));
     capture.nodes().stream()
-        .map(node -> parseSeries(node.version(), numberCount))
+        .map(node -> ServerVersions.parseSeries(node.version(), numberCount))
         .distinct()
         .filter(captured -> !captured.equals(series))
         .map(
@@ -87,20 +81,8 @@ public final class Captures {
             .toList());
   }
 
-  private static String parseSeries(String versionText, int numberCount) {
-    Matcher version = VERSION.matcher(versionText);
-    return version.find()
-        ? Arrays.stream(version.group().split("\\."))
-            .limit(numberCount)
-            .collect(Collectors.joining("."))
-        : versionText.strip();
-  }
-
   private static ClusterCapturer findCapturer(String type) {
-    return ServiceLoader.load(ClusterCapturer.class, AdapterJars.getClassLoader()).stream()
-        .map(ServiceLoader.Provider::get)
-        .filter(capturer -> capturer.listTypes().contains(type))
-        .findFirst()
+    return ServerVersions.findCapturer(type)
         .orElseThrow(() -> new UsageException("database.type " + type + " cannot be captured"));
   }
 }

@@ -27,6 +27,7 @@ import org.lossmeter.settings.ToolDefinition;
  * @param missingInputs what the user's files leave open
  * @param commitOverrides those of a capture; an attached server reports its own
  * @param tool null without {@code failover.tool}
+ * @param upgradeVersion the version of {@code database.upgrade_binaries}; null without that setting
  */
 @RecordBuilder
 public record ConfigurationInspection(
@@ -37,7 +38,8 @@ public record ConfigurationInspection(
     @Nullable ServerSizes sizes,
     List<MissingInput> missingInputs,
     List<CommitOverride> commitOverrides,
-    @Nullable ToolDefinition tool)
+    @Nullable ToolDefinition tool,
+    @Nullable String upgradeVersion)
     implements ConfigurationInspectionBuilder.With {
   public ConfigurationInspection(
       ReplicationSettings replication,
@@ -45,7 +47,7 @@ public record ConfigurationInspection(
       Map<String, ConfigurationObservation> nodes,
       @Nullable Duration detectionTimeout,
       @Nullable ServerSizes sizes) {
-    this(replication, origin, nodes, detectionTimeout, sizes, List.of(), List.of(), null);
+    this(replication, origin, nodes, detectionTimeout, sizes, List.of(), List.of(), null, null);
   }
 
   public ConfigurationInspection(

@@ -93,4 +93,9 @@ public interface DatabaseAdapter extends DatabaseType {
   ClusterObserver createClusterObserver(AdapterContext context);
 
   RowReader createRowReader(AdapterContext context);
+
+  /** Returns whether a replica can follow a primary of an older release series. */
+  default boolean replicatesAcrossSeries() {
+    return true;
+  }
 }

@@ -105,20 +105,30 @@ public record LocalConfiguration(
     return Optional.of(cluster);
   }
 
-  /**
-   * Returns this configuration with the directory that {@code database.binaries} names as that of
-   * {@code database.type}, and throws if it is not defined.
-   */
+  /** Selects the binaries that the first node starts with. */
   public LocalConfiguration selectBinaries(TrialSettings settings) {
-    String name = settings.database().binaries();
-    if (name == null) {
+    return selectBinaries(settings, settings.database().findBinaries(1));
+  }
+
+  /** Selects the binaries that the database node {@code node} starts with. */
+  public LocalConfiguration selectNodeBinaries(TrialSettings settings, String node) {
+    int number = settings.describeTopology().listNames(Role.DATABASE).indexOf(node) + 1;
+    return selectBinaries(settings, settings.database().findBinaries(number));
+  }
+
+  /**
+   * Returns this configuration with the directory {@code binaries} as that of {@code
+   * database.type}, and throws if it is not defined.
+   */
+  public LocalConfiguration selectBinaries(TrialSettings settings, Optional<String> binaries) {
+    if (binaries.isEmpty()) {
       return this;
     }
-    String directory = binaryDirectories.get(name);
+    String directory = binaryDirectories.get(binaries.get());
     if (directory == null) {
       throw new UsageException(
-          "database.binaries is \"%s\", but the binary_directories in --local-config are %s"
-              .formatted(name, binaryDirectories.keySet()));
+          "the settings name the binaries \"%s\", but the binary_directories in --local-config are %s"
+              .formatted(binaries.get(), binaryDirectories.keySet()));
     }
     Map<String, String> directories = new TreeMap<>(binaryDirectories);
     directories.put(settings.database().type(), directory);

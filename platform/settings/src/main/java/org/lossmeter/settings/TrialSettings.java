@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
+import org.lossmeter.settings.reader.FaultReader;
 import org.lossmeter.settings.topology.ProcessSpec;
 import org.lossmeter.settings.topology.Topology;
 
@@ -35,6 +37,15 @@ public record TrialSettings(
   /** Returns these settings with a fixed {@code load.rate}. */
   public TrialSettings withRate(long rate) {
     return withLoad(load.withFixedRate(rate));
+  }
+
+  /** Returns the binaries that a restarted node runs. The other presets upgrade no node. */
+  public Optional<String> findUpgradeBinaries() {
+    return Optional.ofNullable(database.upgradeBinaries())
+        .filter(
+            unused ->
+                fault.type().equals(FaultReader.UPGRADE_PRESET)
+                    || !FaultReader.isPreset(fault.type()));
   }
 
   public int countProcesses(Role role) {

@@ -34,7 +34,7 @@ class RecordedFieldsTest {
   private static final List<List<String>> OVERRIDES =
       List.of(
           List.of(
-              "database={type: routed, nodes: 5, tls: true, configuration: production, binaries: next}",
+              "database={type: routed, nodes: 5, tls: true, configuration: production, binaries: [old, old, old, next, next], upgrade_binaries: next}",
               "failover.toggle_semi_sync=true",
               "conditions={sites: {east: [database-1, database-2, database-3], west: [database-4, database-5]}, site_latency: 5ms}",
               "load={rate: saturate, workload: transfer, retries: 2, on_timeout: close, tap: 'a:1'}",

@@ -150,10 +150,16 @@ abstract class MysqlFamilyAdapter
       return MysqlInspection.inspectAttachedCluster(
           AdapterContext.ofAttachedCluster(settings, localConfiguration), flavor);
     }
-    Path server =
-        ServerPrograms.findProgram(getType(), localConfiguration, flavor.getServerProgram());
     return MysqlInspection.inspectOptions(
-        settings, localConfiguration, new ServerProgram(server, flavor));
+        settings,
+        localConfiguration,
+        node ->
+            new ServerProgram(
+                ServerPrograms.findProgram(
+                    getType(),
+                    localConfiguration.selectNodeBinaries(settings, node),
+                    flavor.getServerProgram()),
+                flavor));
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,20 +34,29 @@ final class MysqlInspection {
   private MysqlInspection() {}
 
   static ConfigurationInspection inspectOptions(
-      TrialSettings settings, LocalConfiguration machine, ServerProgram server) {
+      TrialSettings settings, LocalConfiguration machine, Function<String, ServerProgram> servers) {
     List<String> nodes = settings.describeTopology().listNames(Role.DATABASE);
-    Map<ConfigurationFiles, ServerOptions> optionsByFiles = new HashMap<>();
+    Map<ServerProgram, Map<ConfigurationFiles, ServerOptions>> optionsByServer =
+        new LinkedHashMap<>();
     Function<String, ServerOptions> options =
-        node ->
-            optionsByFiles.computeIfAbsent(
-                machine.findFiles(settings, node),
-                files -> OptionResolver.resolveOptions(settings, server, files));
+        node -> {
+          ServerProgram server = servers.apply(node);
+          return optionsByServer
+              .computeIfAbsent(server, unused -> new HashMap<>())
+              .computeIfAbsent(
+                  machine.findFiles(settings, node),
+                  files -> OptionResolver.resolveOptions(settings, server, files));
+        };
     Map<String, ServerVariables> variables = new TreeMap<>();
     Map<String, ConfigurationObservation> observations = new TreeMap<>();
     for (String node : nodes) {
       variables.put(node, options.apply(node).variables());
       observations.put(node, options.apply(node).describeConfiguration());
     }
+    // These checks compare the nodes' files, whichever version reads them.
+    Map<ConfigurationFiles, ServerOptions> optionsByFiles = new HashMap<>();
+    optionsByServer.values().forEach(optionsByFiles::putAll);
+    ServerProgram server = servers.apply(nodes.get(0));
     PersistedVariables.refuseHiddenDifferences(optionsByFiles);
     PersistedVariables.refuseSharedDurabilityChanges(server, optionsByFiles);
     SemiSyncRules rules = SemiSyncRules.of(settings, variables, nodes.get(0));
@@ -77,7 +87,7 @@ final class MysqlInspection {
             origin.isEmpty() ? null : origin,
             observations,
             /* detectionTimeout= */ null,
-            findLargestSizes(optionsByFiles.values()))
+            findLargestSizes(nodes.stream().map(options).toList()))
         .withMissingInputs(listMissingInputs(settings, server, optionsByFiles.keySet()));
   }
 

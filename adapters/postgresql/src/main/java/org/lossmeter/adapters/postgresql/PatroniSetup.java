@@ -137,6 +137,15 @@ final class PatroniSetup {
     return command;
   }
 
+  /**
+   * The variable overrides the file's {@code bin_dir}, so that a restart can upgrade the server.
+   */
+  static List<String> createNodeCommand(LocalConfiguration machine, Path serverProgram) {
+    List<String> command = createPatroniCommand(machine, CONFIGURATION_FILE);
+    command.add(command.size() - 2, "PATRONI_POSTGRESQL_BIN_DIR=" + serverProgram.getParent());
+    return command;
+  }
+
   /** Returns the command of an etcd member or a router. */
   static List<String> prepareService(ProcessConfiguration process, ServerDirectory directory)
       throws IOException {

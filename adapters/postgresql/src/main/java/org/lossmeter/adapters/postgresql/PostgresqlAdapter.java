@@ -156,6 +156,11 @@ public final class PostgresqlAdapter
   }
 
   @Override
+  public boolean replicatesAcrossSeries() {
+    return false;
+  }
+
+  @Override
   public void checkMachine(TrialSettings settings, LocalConfiguration localConfiguration) {
     ServerProgram server = ServerProgram.findProgram(localConfiguration);
     MINIMUM_VERSION.requireSupported(server.path().toString(), server.queryVersion());

@@ -97,8 +97,7 @@ final class PostgresqlSetup implements ServerSetup {
         initializeData(node.plan(), directory, serverProgram);
       }
       PatroniSetup.includeAlteredFile(directory);
-      return PatroniSetup.createPatroniCommand(
-          ServerPrograms.loadConfiguration(node), PatroniSetup.CONFIGURATION_FILE);
+      return PatroniSetup.createNodeCommand(ServerPrograms.loadConfiguration(node), serverProgram);
     }
     if (restarted) {
       removeLockFile(directory);

@@ -117,7 +117,7 @@ public class RedisAdapter
       TrialSettings settings, LocalConfiguration localConfiguration) throws IOException {
     RedisInspector inspector = new RedisInspector(settings, localConfiguration);
     return settings.database().cluster() == null
-        ? inspector.inspectStartedServers(findServer(localConfiguration))
+        ? inspector.inspectStartedServers()
         : inspector.inspectAttachedCluster();
   }
 

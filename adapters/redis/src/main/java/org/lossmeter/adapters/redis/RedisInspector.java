@@ -36,19 +36,23 @@ import org.lossmeter.settings.TrialSettings;
 record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
   private static final String SERVE_STALE_DATA = "replica-serve-stale-data";
 
-  ConfigurationInspection inspectStartedServers(Path server) throws IOException {
+  private record Probe(Path server, ServerLines lines) {}
+
+  ConfigurationInspection inspectStartedServers() throws IOException {
     Map<String, ConfigurationObservation> nodes = new TreeMap<>();
-    Map<ServerLines, Map<String, String>> resolved = new HashMap<>();
+    Map<Probe, Map<String, String>> resolved = new HashMap<>();
     Map<String, ServerLines> linesByNode = new LinkedHashMap<>();
     SentinelOptions sentinel = SentinelOptions.readOptions(settings, machine);
     String unsyncedOrigin = null;
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       ServerLines lines = ServerLines.readLines(settings, machine, node);
       linesByNode.put(node, lines);
-      if (!resolved.containsKey(lines)) {
-        resolved.put(lines, ParameterProbe.resolveParameters(server, listProbedLines(lines)));
+      Probe probe = new Probe(findServer(node), lines);
+      if (!resolved.containsKey(probe)) {
+        resolved.put(
+            probe, ParameterProbe.resolveParameters(probe.server(), listProbedLines(lines)));
       }
-      Map<String, String> parameters = Objects.requireNonNull(resolved.get(lines));
+      Map<String, String> parameters = Objects.requireNonNull(resolved.get(probe));
       RedisConfiguration configuration = new RedisConfiguration(new TreeMap<>(parameters));
       refuseUnsupported(lines, configuration);
       String unsynced = configuration.findUnsyncedParameter(settings);
@@ -57,6 +61,7 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
       }
       nodes.put(node, describeConfiguration(lines, parameters, sentinel));
     }
+    Path server = findServer(Role.DATABASE.formatName(1));
     List<RedisLine> sentinelLines =
         RedisLine.readFiles(
             machine.findFiles(settings, Role.DATABASE.formatName(1)).failoverTool());
@@ -82,7 +87,7 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
    * Throws unless each running server has the values that a server resolves from the user's lines.
    */
   void confirmRunningServers(RedisConnector connector) throws IOException {
-    Map<ServerLines, Map<String, String>> resolved = new HashMap<>();
+    Map<Probe, Map<String, String>> resolved = new HashMap<>();
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       ServerLines lines = ServerLines.readLines(settings, machine, node);
       if (lines.userLines().isEmpty()) {
@@ -90,14 +95,14 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
       }
       Map<String, String> running =
           connector.runQuery(node, RedisConnector.STATUS_TIMEOUT, jedis -> jedis.configGet("*"));
-      if (!resolved.containsKey(lines)) {
-        String type = settings.database().type();
-        Path server = ServerPrograms.findProgram(type, machine, RedisSetup.formatProgramName(type));
-        resolved.put(lines, ParameterProbe.resolveParameters(server, lines.listAppliedLines()));
+      Probe probe = new Probe(findServer(node), lines);
+      if (!resolved.containsKey(probe)) {
+        resolved.put(
+            probe, ParameterProbe.resolveParameters(probe.server(), lines.listAppliedLines()));
       }
       for (RedisLine line : RedisLine.selectApplied(lines.userLines())) {
         String name = line.getName();
-        String expected = Objects.requireNonNull(resolved.get(lines)).get(name);
+        String expected = Objects.requireNonNull(resolved.get(probe)).get(name);
         // A server lowers maxclients to its user's limit of open files.
         if (!name.equals("maxclients") && !Objects.equals(running.get(name), expected)) {
           throw new PermanentSetupException(
@@ -106,6 +111,12 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
         }
       }
     }
+  }
+
+  private Path findServer(String node) {
+    String type = settings.database().type();
+    return ServerPrograms.findProgram(
+        type, machine.selectNodeBinaries(settings, node), RedisSetup.formatProgramName(type));
   }
 
   ConfigurationInspection inspectAttachedCluster() throws IOException {

@@ -12,6 +12,8 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.process.Commands;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
 
 /** Finds and runs the programs of a database installation. */
 public final class ServerPrograms {
@@ -48,13 +50,19 @@ public final class ServerPrograms {
   }
 
   /**
-   * Returns the local configuration of the machine that runs {@code node}, with its binaries
-   * selected.
+   * Returns the local configuration of the machine that runs {@code node}, with the binaries of
+   * that incarnation selected. A process that is no database node gets the first node's.
    */
   public static LocalConfiguration loadConfiguration(ProcessConfiguration node) {
     String file = node.localConfigurationFile();
-    return LocalConfiguration.load(file == null ? null : Path.of(file))
-        .selectBinaries(node.plan().settings());
+    LocalConfiguration machine = LocalConfiguration.load(file == null ? null : Path.of(file));
+    TrialSettings settings = node.plan().settings();
+    if (node.plan().getProcess(node.name()).role() != Role.DATABASE) {
+      return machine.selectBinaries(settings);
+    }
+    return node.incarnation() > 1 && settings.findUpgradeBinaries().isPresent()
+        ? machine.selectBinaries(settings, settings.findUpgradeBinaries())
+        : machine.selectNodeBinaries(settings, node.name());
   }
 
   private static Path searchDirectories(

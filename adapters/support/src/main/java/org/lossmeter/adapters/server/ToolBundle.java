@@ -43,7 +43,10 @@ record ToolBundle(
     ToolPrograms programs = machine.resolveTool(settings);
     String prefix = "failover_tools." + settings.failover().tool();
     Path server =
-        ServerPrograms.findProgram(settings.database().type(), machine, access.getServerProgram());
+        ServerPrograms.findProgram(
+            settings.database().type(),
+            machine.selectBinaries(settings),
+            access.getServerProgram());
     String searchPath =
         String.join(
             File.pathSeparator,

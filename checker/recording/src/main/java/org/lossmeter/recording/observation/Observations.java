@@ -91,7 +91,10 @@ public record Observations(
 
   /** Returns the later reports that differ from their node's report at set-up. */
   public List<ServerObservation> listChangedServers() {
-    return finalServers.stream().filter(server -> !servers.contains(server)).toList();
+    return finalServers.stream()
+        .filter(
+            server -> !servers.contains(server) && servers.stream().noneMatch(server::isUpgradeOf))
+        .toList();
   }
 
   /** Returns whether a step of the fault may have reached the system under test. */

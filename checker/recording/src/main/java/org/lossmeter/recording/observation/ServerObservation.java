@@ -48,6 +48,12 @@ public record ServerObservation(
   /** The setting that holds the version which that tool printed. Absent if there is none. */
   public static final String TOOL_VERSION = "failover_tool_version";
 
+  /**
+   * The setting that holds the version of {@code database.upgrade_binaries}. Absent if there is
+   * none.
+   */
+  public static final String UPGRADE_VERSION = "upgrade_version";
+
   private static final String CHANGE_PREFIX = ", but ";
   private static final String STEP_PREFIX = " during step ";
 
@@ -70,6 +76,13 @@ public record ServerObservation(
 
   public ServerObservation(String node, String version, SortedMap<String, String> settings) {
     this(node, version, settings, null, null);
+  }
+
+  /** Returns whether this describes the node of {@code earlier} after its planned upgrade. */
+  public boolean isUpgradeOf(ServerObservation earlier) {
+    return node.equals(earlier.node)
+        && earlier.settings.containsKey(UPGRADE_VERSION)
+        && !version.equals(earlier.version);
   }
 
   /**

@@ -67,6 +67,8 @@ class EvidenceRulesTest {
   private boolean requiresFailover = true;
   private boolean restartAsPrimary;
   private String databaseType = "";
+  private long maxRate;
+  private long windowStartAckCount = 1_000;
 
   private final SamplesBuilder samples = new SamplesBuilder();
   private Map<String, Long> deliveryMillis = Map.of();
@@ -213,6 +215,19 @@ class EvidenceRulesTest {
       long delayMillis, long lastAck, boolean idle) {
     deliveryMillis = Map.of("fault", delayMillis);
     lastAckBeforeFault = lastAck;
+
+    assertThat(findReasons().keySet())
+        .isEqualTo(idle ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
+  }
+
+  /** The window has more acks than slots, so that write stands for less than 1 ms. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "10000, true"})
+  void saturatingLoadMustKeepItsRateUntilADelayedStepArrives(long limit, boolean idle) {
+    deliveryMillis = Map.of("fault", 501L);
+    lastAckBeforeFault = 6_001;
+    windowStartAckCount = 1;
+    maxRate = limit;
 
     assertThat(findReasons().keySet())
         .isEqualTo(idle ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
@@ -661,7 +676,7 @@ class EvidenceRulesTest {
             steps,
             true,
             effectsEndMillis,
-            observeLoad(1_000, 1_000, 0, OLD),
+            new LoadObservation(1_000, 1_000, 1_000, 0, 0, 0, Map.of(OLD, windowStartAckCount)),
             new LoadObservation(
                 6_000, 6_000, 6_000, 0, stalledCount, 0, Map.of(OLD, lastAckBeforeFault)),
             observeLoad(9_000, sentAtPromotion, stalledCount, readNode),
@@ -681,6 +696,8 @@ class EvidenceRulesTest {
                     Map.of("settle_time", "4s", "restart_as_primary", restartAsPrimary),
                     "database",
                     Map.of("type", databaseType),
+                    "load",
+                    Map.of("max_rate", maxRate),
                     "fault",
                     Map.of("requires_failover", requiresFailover)));
     TrialRecord trial =

@@ -83,6 +83,9 @@ final class ServerInspection {
       }
     }
     settings.putAll(loadDigests);
+    if (inspection.upgradeVersion() != null) {
+      settings.put(ServerObservation.UPGRADE_VERSION, inspection.upgradeVersion());
+    }
     // Each agent has compared its own entry with this one.
     ToolDefinition tool = plan.settings().failover().definition();
     if (tool != null) {

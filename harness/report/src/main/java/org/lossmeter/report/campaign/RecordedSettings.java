@@ -35,7 +35,7 @@ public final class RecordedSettings {
 
   private static final Pattern DATABASE_KEYS =
       Pattern.compile(
-          "database\\.(binaries|calibration_loss|cluster|settings\\..*)|conditions\\.(network|sites\\..*|site_latency)"
+          "database\\.(binaries|upgrade_binaries|calibration_loss|cluster|settings\\..*)|conditions\\.(network|sites\\..*|site_latency)"
               + "|database\\.(tls|endpoint)|load\\.(workload|writes_per_commit|sql|retries|wait_for_fsync)");
 
   /** Settings that only lossmeter's own failover manager obeys. */

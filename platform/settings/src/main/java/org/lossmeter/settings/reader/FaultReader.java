@@ -67,6 +67,9 @@ public final class FaultReader {
    */
   public static final List<String> SITE_PRESETS = List.of("site-power-cut", "site-partition");
 
+  /** It needs {@code database.upgrade_binaries}, and has the steps of {@code rolling-restart}. */
+  public static final String UPGRADE_PRESET = "rolling-upgrade";
+
   /** In these presets the primary returns, and may keep its role. */
   private static final Set<String> RESTARTING_PRESETS =
       Set.of(
@@ -75,6 +78,7 @@ public final class FaultReader {
           "cluster-power-cut",
           "stale-replica-first",
           "rolling-restart",
+          UPGRADE_PRESET,
           "damaged-log-tail");
 
   private static final String NO_FAULT = "none";
@@ -175,6 +179,8 @@ public final class FaultReader {
                               + String.join(", ", EXTENDED_PRESETS)
                               + ", "
                               + String.join(", ", SITE_PRESETS)
+                              + ", "
+                              + UPGRADE_PRESET
                               + ", none, or any name together with fault.steps"));
       readParameters(label, name -> false, section);
       FaultSchedule schedule = readSteps(customSteps);
@@ -235,7 +241,8 @@ public final class FaultReader {
   public static boolean isPreset(String faultType) {
     return PRESETS.contains(faultType)
         || EXTENDED_PRESETS.contains(faultType)
-        || SITE_PRESETS.contains(faultType);
+        || SITE_PRESETS.contains(faultType)
+        || faultType.equals(UPGRADE_PRESET);
   }
 
   HarnessFault readHarnessFault(Value value) {

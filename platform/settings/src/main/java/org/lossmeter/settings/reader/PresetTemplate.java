@@ -37,8 +37,8 @@ final class PresetTemplate {
   private final String plainSteps;
 
   PresetTemplate(String preset) {
-    this.preset = preset;
-    this.plainSteps = readResource(preset);
+    this.preset = preset.equals(FaultReader.UPGRADE_PRESET) ? "rolling-restart" : preset;
+    this.plainSteps = readResource(this.preset);
   }
 
   boolean usesVariable(String name) {

@@ -2,9 +2,11 @@ package org.lossmeter.settings.reader;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.ObjectUtils;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,7 @@ public final class TrialReader {
     section.refuseUnknownNames();
     ConditionsReader.checkConditions(section, settings);
     checkAttachment(section, settings);
+    checkBinaries(section, settings);
     faultReader.checkOffsets(settings);
     section.findValue("fault.count").ifPresent(count -> FaultReader.checkCount(settings, count));
     new StepValidator(settings, faultReader.getSourcedSteps()).checkSteps();
@@ -157,7 +160,8 @@ public final class TrialReader {
         section.findValue("database.endpoint").map(Value::asText).orElse(null),
         section.getBoolean("database.tls", false),
         section.findValue("database.configuration").map(Value::asName).orElse(null),
-        section.findValue("database.binaries").map(Value::asName).orElse(null),
+        section.getList("database.binaries", DatabaseSettings.MAX_NODES, Value::asName),
+        section.findValue("database.upgrade_binaries").map(Value::asName).orElse(null),
         /* sizes= */ null,
         /* unreadFiles= */ null);
   }
@@ -184,6 +188,41 @@ public final class TrialReader {
                   .ifPresent(problem -> errors.add(value.createError(problem).getMessage()));
             });
     UsageException.throwIfAny(errors);
+  }
+
+  private static void checkBinaries(Section section, TrialSettings settings) {
+    DatabaseSettings database = settings.database();
+    Set<String> names = new HashSet<>(database.binaries());
+    if (database.binaries().size() > 1 && database.binaries().size() != database.nodes()) {
+      refuseValues(
+          section,
+          "must have one name, or one for each of the " + database.nodes() + " nodes",
+          "database.binaries");
+    }
+    if (names.isEmpty()) {
+      refuseValues(
+          section,
+          "needs database.binaries, the version to upgrade from",
+          "database.upgrade_binaries");
+    }
+    Optional.ofNullable(database.upgradeBinaries()).ifPresent(names::add);
+    if (names.size() > 1 && names.contains(database.type())) {
+      refuseValues(
+          section,
+          "needs names other than database.type for several versions",
+          "database.binaries");
+    }
+    if (settings.fault().type().equals(FaultReader.UPGRADE_PRESET)
+        && database.upgradeBinaries() == null) {
+      throw new UsageException(
+          "the fault " + FaultReader.UPGRADE_PRESET + " needs database.upgrade_binaries");
+    }
+    if (settings.findUpgradeBinaries().isPresent() && settings.fault().count() > 1) {
+      refuseValues(
+          section,
+          "must be 1 in an upgrade, because no restore downgrades a node; raise repeats instead",
+          "fault.count");
+    }
   }
 
   private static void checkAttachment(Section section, TrialSettings settings) {

@@ -169,6 +169,7 @@ final class SchemaGenerator {
             FaultReader.PRESETS,
             FaultReader.EXTENDED_PRESETS,
             FaultReader.SITE_PRESETS,
+            List.of(FaultReader.UPGRADE_PRESET),
             List.of(otherWords))
         .flatMap(List::stream)
         .toList();
