@@ -94,8 +94,11 @@ public interface DatabaseAdapter extends DatabaseType {
 
   RowReader createRowReader(AdapterContext context);
 
-  /** Returns whether a replica can follow a primary of an older release series. */
-  default boolean replicatesAcrossSeries() {
+  /**
+   * Returns whether a node of {@code newSeries} can follow, and take the files of, one of the older
+   * {@code oldSeries}. Both are leading version numbers, such as {@code 8.4}.
+   */
+  default boolean canSucceed(String oldSeries, String newSeries) {
     return true;
   }
 }

@@ -64,8 +64,12 @@ record ServerVersions(TrialSettings settings, LocalConfiguration machine) {
       return;
     }
     String problem = null;
-    if (!adapter.replicatesAcrossSeries()) {
-      problem = "its replication needs the same major version";
+    if (allSeries.stream()
+        .anyMatch(
+            old ->
+                allSeries.stream()
+                    .anyMatch(next -> isOlder(old, next) && !adapter.canSucceed(old, next)))) {
+      problem = "these versions cannot replicate with each other";
     } else if (nodeSeries.stream().anyMatch(series -> isOlder(series, nodeSeries.get(0)))) {
       problem = "a replica cannot follow a newer primary; give database-1 the oldest";
     } else if (upgradeSeries.isPresent()

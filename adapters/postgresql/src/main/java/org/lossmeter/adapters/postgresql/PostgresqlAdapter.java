@@ -155,8 +155,9 @@ public final class PostgresqlAdapter
     }
   }
 
+  /** Physical replication needs the same major version. */
   @Override
-  public boolean replicatesAcrossSeries() {
+  public boolean canSucceed(String oldSeries, String newSeries) {
     return false;
   }
 

@@ -84,11 +84,11 @@ class BinariesTest {
       textBlock =
           """
           [old, old, next]  | seed=1                     | 13.1
-          [old, old, major] | seed=1                     | postgresql 15 and 16, but its replication needs the same major
+          [old, old, major] | seed=1                     | postgresql 15 and 16, but these versions cannot replicate
           [old, new]        | seed=1                     | one for each of the 3 nodes
           [old, new, postgresql] | seed=1                | needs names other than database.type
           old               | fault.type=rolling-upgrade | needs database.upgrade_binaries
-          old | database.upgrade_binaries=major fault.type=rolling-upgrade | the same major version
+          old | database.upgrade_binaries=major fault.type=rolling-upgrade | cannot replicate
           old | database.upgrade_binaries=new fault.type=rolling-upgrade fault.count=2 | no restore downgrades a node
           """)
   void refusesVersionsThatCannotRunTogether(

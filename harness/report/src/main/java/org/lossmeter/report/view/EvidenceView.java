@@ -30,6 +30,9 @@ import org.lossmeter.result.TrialResult;
 
 /** The sentences that say what a trial tested and how it ran. */
 record EvidenceView(TrialResult result, TrialRecord trial) {
+  /** A primary that acknowledges this share of {@code load.max_rate} could have taken more. */
+  private static final double LIMIT_SHARE = 0.95;
+
   /** Returns the facts that limit what the verdict shows. */
   List<String> listCaveats() {
     List<String> lines = new ArrayList<>();
@@ -66,7 +69,17 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
     lines.add("Tested: " + RecordedSettings.describeDatabase(trial.settings()));
     Observations observations = trial.observations();
     if (observations != null && !observations.servers().isEmpty()) {
-      lines.add("Server versions: " + describeVersions(observations.servers()));
+      lines.add(
+          "Server versions: "
+              + describeVersions(observations.servers())
+              + Optional.ofNullable(
+                      observations
+                          .servers()
+                          .get(0)
+                          .settings()
+                          .get(ServerObservation.UPGRADE_VERSION))
+                  .map(version -> "; the upgrade is " + version)
+                  .orElse(""));
     }
     Optional.ofNullable(result.legacy())
         .map(origin -> origin.details().evidence().servers())
@@ -207,17 +220,18 @@ record EvidenceView(TrialResult result, TrialRecord trial) {
                 / Math.max(1, window.countIncrease(LoadObservation::millis)));
       }
     }
-    String limit =
-        "; around each fault, up to "
-            + formatCount(trial.settings().at("/load/max_rate").asLong())
-            + " writes/s";
+    long maxRate = trial.settings().at("/load/max_rate").asLong();
+    String limit = "; around each fault, up to " + formatCount(maxRate) + " writes/s";
     if (rates.getCount() == 0) {
       return limit;
     }
     return limit
         + ", of which the primary acknowledged "
         + (rates.getMin() == rates.getMax() ? "" : formatCount(rates.getMin()) + " to ")
-        + formatCount(rates.getMax());
+        + formatCount(rates.getMax())
+        + (rates.getMax() >= LIMIT_SHARE * (double) maxRate
+            ? "; raise load.max_rate to saturate it"
+            : "");
   }
 
   private static String describeVersions(List<ServerObservation> servers) {
