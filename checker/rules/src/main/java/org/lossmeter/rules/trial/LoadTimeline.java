@@ -21,6 +21,10 @@ final class LoadTimeline {
   private final Map<String, List<LoadSample>> loadByWorker;
   private final Map<String, List<ProbeSample>> probesByWorker;
 
+  LoadTimeline(RoundSamples samples) {
+    this(samples, /* saturating= */ false);
+  }
+
   /** With {@code saturating}, the samples' acks include those of writes beyond the schedule. */
   LoadTimeline(RoundSamples samples, boolean saturating) {
     this.saturating = saturating;

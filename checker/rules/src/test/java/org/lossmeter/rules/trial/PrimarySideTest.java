@@ -119,7 +119,7 @@ class PrimarySideTest {
     return new RoundLoad(
         new TrialFacts(topology, history, false),
         RoundObservation.NONE.withSteps(List.of(SPLIT)).withSamples(built),
-        new LoadTimeline(built, false),
+        new LoadTimeline(built),
         List.of(),
         /* routed= */ false,
         /* builtinManager= */ true);
