@@ -27,6 +27,36 @@ public record ProcessStatus(
     long cpuNanos,
     long peakResidentBytes,
     boolean serverStopped) {
+  /** Describes a process whose server, if it has one, is not stopped. */
+  public ProcessStatus(
+      String name,
+      Role role,
+      long pid,
+      Endpoint address,
+      String dataDirectory,
+      int incarnation,
+      boolean running,
+      boolean ready,
+      Map<UnplannedFault.Kind, Long> unplannedCounts,
+      long stoppedMillis,
+      long cpuNanos,
+      long peakResidentBytes) {
+    this(
+        name,
+        role,
+        pid,
+        address,
+        dataDirectory,
+        incarnation,
+        running,
+        ready,
+        unplannedCounts,
+        stoppedMillis,
+        cpuNanos,
+        peakResidentBytes,
+        /* serverStopped= */ false);
+  }
+
   public long getUnplannedCount(UnplannedFault.Kind kind) {
     return unplannedCounts.getOrDefault(kind, 0L);
   }

@@ -185,8 +185,7 @@ class AttemptPollTest {
             Map.of(kind, count),
             0,
             0,
-            0,
-            false);
+            0);
     statuses.put(
         getAgent(name),
         new AttemptStatus(true, null, List.of(process), null, Set.of(), 0, 0, true, List.of(), 0));

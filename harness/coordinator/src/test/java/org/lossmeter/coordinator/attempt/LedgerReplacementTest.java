@@ -171,8 +171,7 @@ class LedgerReplacementTest {
                     Map.of(),
                     0,
                     0,
-                    0,
-                    false))));
+                    0))));
   }
 
   private static AttemptStatus createStatus(List<ProcessStatus> processes) {

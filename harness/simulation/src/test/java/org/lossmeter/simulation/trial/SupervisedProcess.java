@@ -126,8 +126,7 @@ final class SupervisedProcess implements Host {
         countUnplannedFaults(),
         0,
         0,
-        0,
-        false);
+        0);
   }
 
   private Map<UnplannedFault.Kind, Long> countUnplannedFaults() {
