@@ -23,6 +23,7 @@ ROLES_BY_MAIN_CLASS = {
     "WorkerMain": "worker",
     "DatabaseNodeMain": "database",
     "LedgerNodeMain": "ledger",
+    "LedgerHostMain": "ledger",
     "AgentMain": "agent",
     "ControllerMain": "controller",
     "FailoverManagerMain": "failover-manager",

@@ -97,12 +97,17 @@ abstract class AgentFixture {
 
   /** Starts an attempt in which the agent runs {@code localName} only. */
   final void startAttempt(String localName) {
-    List<ProcessPlan> template = LoopbackPlans.createPlan(SETTINGS).processes();
+    startAttempt(ATTEMPT_ID, SETTINGS, localName);
+  }
+
+  final void startAttempt(String attemptId, TrialSettings settings, String localName) {
+    List<ProcessPlan> template = LoopbackPlans.createPlan(settings).processes();
     Endpoint localAddress =
-        api.prepareAttempt(GENERATION, ATTEMPT_ID, SETTINGS, List.of(APPENDER)).join().get(0);
+        api.prepareAttempt(GENERATION, attemptId, settings, List.of(APPENDER)).join().get(0);
     // A reserved port refuses connections, so it can represent the absent processes.
+    String unusedId = "f".repeat(15) + attemptId.charAt(15);
     Endpoint closedAddress =
-        api.prepareAttempt(GENERATION, "f".repeat(16), SETTINGS, List.of(APPENDER)).join().get(0);
+        api.prepareAttempt(GENERATION, unusedId, SETTINGS, List.of(APPENDER)).join().get(0);
     List<ProcessPlan> processes = new ArrayList<>();
     for (ProcessPlan process : template) {
       Endpoint address = process.name().equals(localName) ? localAddress : closedAddress;
@@ -111,7 +116,7 @@ abstract class AgentFixture {
     }
     api.startAttempt(
             GENERATION,
-            new AttemptPlan(ATTEMPT_ID, "token", Map.of(), SETTINGS, processes, List.of(), 0))
+            new AttemptPlan(attemptId, "token", Map.of(), settings, processes, List.of(), 0))
         .join();
   }
 

@@ -14,6 +14,7 @@ import org.lossmeter.agent.fault.FaultApplier;
 import org.lossmeter.agent.fault.LinkFaults;
 import org.lossmeter.agent.fault.PowerCuts;
 import org.lossmeter.agent.network.ProxyBackend;
+import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.agent.process.ProcessFiles;
@@ -50,7 +51,8 @@ class SlowExitTest extends AgentFixture {
                   options,
                   new FakeAdapter(),
                   new ProxyBackend(options, group.next()),
-                  watchdog),
+                  watchdog,
+                  new LedgerHosts(watchdog)),
               incarnation -> {},
               // The exit lasts until the discard, or until the timeout without one.
               exited -> discardedSender.completeOnTimeout("nobody", 20, TimeUnit.SECONDS).join(),

@@ -49,6 +49,11 @@ public final class ControlServer {
     input.lines().forEach(this::serveRequest);
   }
 
+  /** Blocks until the requests so far are answered. Call it on the thread that served them. */
+  void waitForReplies() {
+    lastRequest.join();
+  }
+
   public void reportReady() {
     printLine(ControlRequest.READY_LINE);
   }

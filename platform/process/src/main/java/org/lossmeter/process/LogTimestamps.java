@@ -36,14 +36,17 @@ public final class LogTimestamps extends FilterOutputStream {
 
   /** Sends {@code System.out} and {@code System.err} to standard error, with timestamps. */
   public static void redirectStandardStreams(Duration clockOffset) {
-    OutputStream standardError = new BufferedOutputStream(new FileOutputStream(FileDescriptor.err));
     PrintStream log =
         new PrintStream(
-            new LogTimestamps(standardError, Clock.offset(Clock.systemUTC(), clockOffset)),
-            true,
-            UTF_8);
+            wrapOutput(new FileOutputStream(FileDescriptor.err), clockOffset), true, UTF_8);
     System.setErr(log);
     System.setOut(log);
+  }
+
+  /** Returns a buffered stream that adds timestamps to the lines of {@code output}. */
+  static OutputStream wrapOutput(OutputStream output, Duration clockOffset) {
+    return new LogTimestamps(
+        new BufferedOutputStream(output), Clock.offset(Clock.systemUTC(), clockOffset));
   }
 
   @Override

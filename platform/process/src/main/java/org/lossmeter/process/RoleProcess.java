@@ -1,5 +1,6 @@
 package org.lossmeter.process;
 
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,13 +41,8 @@ public final class RoleProcess {
   private static void runRole(Path configurationFile, RoleMain main) throws Exception {
     PrintStream controlOutput = System.out;
     NettyPreloader.startPreloading();
-    ProcessConfiguration configuration =
-        Json.fromBytes(Files.readAllBytes(configurationFile), ProcessConfiguration.class);
-    TrialSettings settings = configuration.plan().settings();
-    Duration clockOffset =
-        LogTimestamps.drawClockOffset(
-            settings.seed(), configuration.name(), settings.conditions().clockSkew());
-    LogTimestamps.redirectStandardStreams(clockOffset);
+    ProcessConfiguration configuration = readConfiguration(configurationFile);
+    LogTimestamps.redirectStandardStreams(drawClockOffset(configuration));
 
     ProcessContext context = new ProcessContext(configuration);
     ControlServer control =
@@ -66,7 +62,17 @@ public final class RoleProcess {
     leaseThread.join();
   }
 
-  private static void haltAfterFailure(Thread thread, Throwable failure) {
+  static ProcessConfiguration readConfiguration(Path file) throws IOException {
+    return Json.fromBytes(Files.readAllBytes(file), ProcessConfiguration.class);
+  }
+
+  static Duration drawClockOffset(ProcessConfiguration configuration) {
+    TrialSettings settings = configuration.plan().settings();
+    return LogTimestamps.drawClockOffset(
+        settings.seed(), configuration.name(), settings.conditions().clockSkew());
+  }
+
+  static void haltAfterFailure(Thread thread, Throwable failure) {
     try {
       System.err.println("Halting after an uncaught exception in thread " + thread.getName());
       failure.printStackTrace(System.err);

@@ -31,6 +31,7 @@ import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.HookRunner;
 import org.lossmeter.agent.process.Incarnation;
+import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.LogTextScanner;
 import org.lossmeter.agent.process.ManagedProcess;
 import org.lossmeter.agent.process.OrphanWatchdog;
@@ -80,6 +81,7 @@ public final class Deployment {
   private final List<CompletableFuture<Void>> releases = new CopyOnWriteArrayList<>();
   private final LinkFaults links;
   private final OrphanWatchdog watchdog;
+  private final LedgerHosts ledgerHosts;
   private final HookRunner hooks;
   private final FaultApplier faults;
   private final Runnable changeListener;
@@ -111,6 +113,7 @@ public final class Deployment {
     checkAttachedAddresses(plan, LocalConfiguration.load(options.localConfigurationFile()));
     this.loop = context.group().next();
     this.watchdog = context.watchdog();
+    this.ledgerHosts = context.ledgerHosts();
     this.hooks =
         new HookRunner(
             plan.attemptId(),
@@ -283,7 +286,8 @@ public final class Deployment {
               options,
               nodeLauncher,
               network,
-              watchdog);
+              watchdog,
+              ledgerHosts);
       Consumer<Incarnation> startListener =
           network.needsRulesInProcess(process) ? links::attachProcess : incarnation -> {};
       processes.put(

@@ -160,7 +160,7 @@ public final class HookRunner {
   /** Kills the hooks that are still running, and refuses new ones. */
   public synchronized void stopHooks() {
     stopped = true;
-    startedHooks.forEach(ProcessTree::killTree);
+    startedHooks.forEach(ProcessTree::killMembers);
   }
 
   private synchronized ProcessTree startHook(ProcessBuilder builder) throws IOException {

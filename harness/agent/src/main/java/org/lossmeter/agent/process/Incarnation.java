@@ -27,7 +27,7 @@ public final class Incarnation {
   private static final long EXIT_TIMEOUT_SECONDS = 30;
   private static final Duration LATE_CHILD_DELAY = Duration.ofMillis(500);
 
-  private final ProcessTree tree;
+  private final ProcessSet tree;
   private final Process process;
   private final @Nullable RoleProcessHandle control;
   private final BooleanSupplier portCheck;
@@ -46,7 +46,7 @@ public final class Incarnation {
   private volatile boolean stopPlanned;
 
   Incarnation(
-      ProcessTree tree,
+      ProcessSet tree,
       @Nullable RoleProcessHandle control,
       BooleanSupplier portCheck,
       @Nullable SupervisorLog supervisorLog,
@@ -155,7 +155,7 @@ public final class Incarnation {
 
   void killProcess() {
     planExit();
-    tree.killTree();
+    tree.killMembers();
   }
 
   /** Called once, before the incarnation is shared. */
@@ -200,14 +200,8 @@ public final class Incarnation {
   /** The kernel's figures vanish with the process, so the last sample stands for an exited one. */
   void sampleUsage() {
     if (isAlive()) {
-      cpuNanos.accumulateAndGet(
-          tree.sampleHandles().stream()
-              .flatMap(handle -> ProcessStat.readProcess(handle).stream())
-              .mapToLong(stat -> stat.cpuNanos() + stat.childCpuNanos())
-              .sum(),
-          Math::max);
-      peakResidentBytes.accumulateAndGet(
-          OsProcesses.readPeakResidentBytes(process.toHandle()), Math::max);
+      cpuNanos.accumulateAndGet(tree.readCpuNanos(), Math::max);
+      peakResidentBytes.accumulateAndGet(tree.readPeakResidentBytes(), Math::max);
     }
   }
 

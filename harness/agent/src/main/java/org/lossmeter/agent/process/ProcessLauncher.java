@@ -17,6 +17,7 @@ import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /** Starts the incarnations of one planned process. */
 public record ProcessLauncher(
@@ -26,10 +27,12 @@ public record ProcessLauncher(
     AgentOptions options,
     NodeLauncher nodeLauncher,
     NetworkBackend network,
-    OrphanWatchdog watchdog) {
+    OrphanWatchdog watchdog,
+    LedgerHosts ledgerHosts) {
 
   ProcessLauncher withPlan(AttemptPlan newPlan) {
-    return new ProcessLauncher(newPlan, process, files, options, nodeLauncher, network, watchdog);
+    return new ProcessLauncher(
+        newPlan, process, files, options, nodeLauncher, network, watchdog, ledgerHosts);
   }
 
   /** Returns the number of the last incarnation that any agent started, or 0. */
@@ -60,6 +63,18 @@ public record ProcessLauncher(
     ProcessConfiguration configuration = createConfiguration(incarnation);
     files.createDirectories();
     ProcessFiles.writeSecret(files.getConfigurationFile(), configuration);
+    // A harness fault may signal a ledger node, which must not reach other attempts.
+    if (process.role() == Role.LEDGER && plan.settings().harnessFaults().isEmpty()) {
+      ProcessSet node =
+          ledgerHosts.startNode(
+              process, files, RoleCommands.selectJitMode(Role.LEDGER, plan.settings()));
+      return new Incarnation(
+          node,
+          new RoleProcessHandle(node.getRoot()),
+          this::acceptsConnections,
+          /* supervisorLog= */ null,
+          /* shutsDownOnInterrupt= */ false);
+    }
     LaunchCommand launch = prepareCommand(configuration);
     Redirect log = Redirect.appendTo(files.getLogFile().toFile());
     ProcessBuilder builder = new ProcessBuilder().redirectError(log);
@@ -81,7 +96,7 @@ public record ProcessLauncher(
     return new Incarnation(
         tree,
         isNative ? null : new RoleProcessHandle(tree.getRoot()),
-        () -> network.acceptsConnections(process.address()),
+        this::acceptsConnections,
         supervisorLog,
         launch instanceof LaunchCommand.Native program && program.shutsDownOnInterrupt());
   }
@@ -104,6 +119,10 @@ public record ProcessLauncher(
         .filter(spec -> spec.name().equals(process.name()))
         .flatMap(spec -> spec.startsAfter().stream())
         .allMatch(name -> network.acceptsConnections(plan.getProcess(name).address()));
+  }
+
+  private boolean acceptsConnections() {
+    return network.acceptsConnections(process.address());
   }
 
   private LaunchCommand prepareCommand(ProcessConfiguration configuration) throws IOException {

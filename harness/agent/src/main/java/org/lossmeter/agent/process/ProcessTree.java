@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * A child process and its descendants, including those whose parent has exited. The root does not
  * outlive the agent, and the descendants do not outlive the root. Thread-safe.
  */
-final class ProcessTree {
+final class ProcessTree implements ProcessSet {
   /**
    * The kernel kills a child, even a stopped one, when its parent dies. That parent is the thread
    * that started it, so one permanent thread starts them all.
@@ -93,7 +93,8 @@ final class ProcessTree {
     }
   }
 
-  Process getRoot() {
+  @Override
+  public Process getRoot() {
     return root;
   }
 
@@ -116,7 +117,8 @@ final class ProcessTree {
    * member while another one exits, or whose parent has exited, so it suits periodic samples but
    * not signals.
    */
-  synchronized List<ProcessHandle> sampleHandles() {
+  @Override
+  public synchronized List<ProcessHandle> sampleHandles() {
     if (!ProcessStat.HAS_CHILD_LISTS) {
       return listHandles();
     }
@@ -137,7 +139,8 @@ final class ProcessTree {
    * Returns the members that get {@code signal}. As in a container, the first process of a PID
    * namespace alone gets SIGTERM, and shuts down the others.
    */
-  List<ProcessHandle> listRecipients(Signal signal) {
+  @Override
+  public List<ProcessHandle> listRecipients(Signal signal) {
     List<ProcessHandle> handles = listHandles();
     return handles.stream()
         .filter(handle -> signal == Signal.TERM && OsProcesses.isNamespaceInit(handle))
@@ -151,7 +154,8 @@ final class ProcessTree {
    * it is a wrapper script that runs the server without exec. A member with several children in the
    * root's process group is preferred, because a failover tool's daemon has a group of its own.
    */
-  ProcessHandle findForkingServer() {
+  @Override
+  public ProcessHandle findForkingServer() {
     List<ProcessHandle> handles = listHandles();
     List<ProcessHandle> parents =
         handles.stream().flatMap(handle -> handle.parent().stream()).toList();
@@ -167,12 +171,27 @@ final class ProcessTree {
         .orElse(root.toHandle());
   }
 
-  void killTree() {
+  @Override
+  public long readCpuNanos() {
+    return sampleHandles().stream()
+        .flatMap(handle -> ProcessStat.readProcess(handle).stream())
+        .mapToLong(stat -> stat.cpuNanos() + stat.childCpuNanos())
+        .sum();
+  }
+
+  @Override
+  public long readPeakResidentBytes() {
+    return OsProcesses.readPeakResidentBytes(root.toHandle());
+  }
+
+  @Override
+  public void killMembers() {
     listHandles().forEach(ProcessHandle::destroyForcibly);
   }
 
   /** Completes when the root has exited and its descendants have been killed. */
-  CompletableFuture<Void> awaitExit() {
+  @Override
+  public CompletableFuture<Void> awaitExit() {
     return exit.copy();
   }
 
@@ -187,7 +206,7 @@ final class ProcessTree {
   }
 
   private synchronized void removeMembers() {
-    killTree();
+    killMembers();
     try {
       // Members that outlast the timeout stay registered.
       if (OsProcesses.waitForThreads(members, ProcessStat::hasExited, EXIT_TIMEOUT)) {

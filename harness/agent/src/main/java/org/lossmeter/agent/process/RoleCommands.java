@@ -3,6 +3,7 @@ package org.lossmeter.agent.process;
 import java.time.Duration;
 import org.lossmeter.adapter.LaunchCommand.JavaMain;
 import org.lossmeter.controller.ControllerMain;
+import org.lossmeter.ledger.LedgerHostMain;
 import org.lossmeter.ledger.LedgerNodeMain;
 import org.lossmeter.load.WorkerMain;
 import org.lossmeter.settings.LoadSettings;
@@ -14,6 +15,12 @@ import org.lossmeter.settings.TrialSettings;
 final class RoleCommands {
 
   static final JavaMain LEDGER = new JavaMain(LedgerNodeMain.class.getName(), 96, 128);
+
+  static final JavaMain LEDGER_HOST =
+      new JavaMain(
+          LedgerHostMain.class.getName(),
+          HostProcess.MAX_INSTANCE_COUNT * LEDGER.heapMiB(),
+          HostProcess.MAX_INSTANCE_COUNT * LEDGER.directMiB());
 
   private static final int CONTROLLER_BASE_MIB = 512;
 

@@ -3,6 +3,7 @@ package org.lossmeter.agent.service;
 import io.netty.channel.EventLoopGroup;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.ClusterReservations;
+import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.OrphanWatchdog;
 
 /** What all attempts of one agent share. */
@@ -10,4 +11,5 @@ public record AgentContext(
     AgentOptions options,
     EventLoopGroup group,
     OrphanWatchdog watchdog,
+    LedgerHosts ledgerHosts,
     ClusterReservations clusterReservations) {}

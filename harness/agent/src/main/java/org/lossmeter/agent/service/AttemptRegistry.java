@@ -19,6 +19,7 @@ import org.lossmeter.agent.attempt.AttemptFiles;
 import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.agent.attempt.OfflineAttempts;
 import org.lossmeter.agent.process.ClassArchive;
+import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.OrphanWatchdog;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.ProcessStatus;
@@ -37,12 +38,10 @@ public final class AttemptRegistry {
 
   /** Loads the attempts of earlier agents and kills the processes that those left behind. */
   public AttemptRegistry(AgentOptions options, EventLoopGroup group) throws IOException {
+    OrphanWatchdog watchdog = new OrphanWatchdog(options.dataDirectory().resolve("processes"));
     this.context =
         new AgentContext(
-            options,
-            group,
-            new OrphanWatchdog(options.dataDirectory().resolve("processes")),
-            new ClusterReservations());
+            options, group, watchdog, new LedgerHosts(watchdog), new ClusterReservations());
     this.directory =
         Files.createDirectories(options.dataDirectory().resolve(OfflineAttempts.DIRECTORY_NAME));
     for (String attemptId : new OfflineAttempts(options.dataDirectory()).listAttemptIds()) {

@@ -36,7 +36,7 @@ class ProcessTreeTest {
             .containsExactly(tree.getRoot().toHandle(), orphan);
       } finally {
         for (ProcessTree started : List.of(tree, otherTree)) {
-          started.killTree();
+          started.killMembers();
           started.awaitExit().join();
         }
       }
@@ -97,7 +97,7 @@ class ProcessTreeTest {
 
         assertThat(tree.findForkingServer().pid()).isEqualTo(pidsByName.get("server"));
       } finally {
-        tree.killTree();
+        tree.killMembers();
         tree.awaitExit().join();
       }
     }

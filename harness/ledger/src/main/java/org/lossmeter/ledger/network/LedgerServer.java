@@ -6,10 +6,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.ledger.log.LogExecutors;
@@ -23,6 +25,7 @@ import org.lossmeter.ledger.protocol.NodeState;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.Listeners;
 import org.lossmeter.process.ProcessContext;
+import org.lossmeter.process.RoleHost;
 import org.lossmeter.rpc.FrameServer;
 import org.lossmeter.rpc.Handshake;
 import org.lossmeter.settings.AttemptPlan;
@@ -31,14 +34,17 @@ import org.lossmeter.storage.Storage;
 import org.lossmeter.storage.StorageFile;
 
 /** Runs a {@link LedgerNode} on one event loop, with one thread each for disk writes and reads. */
-public final class LedgerServer implements AutoCloseable {
+public final class LedgerServer implements RoleHost.Instance {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final long STATE_POLL_INTERVAL_MILLIS = 20;
 
-  private final EventLoopGroup group = EventLoops.createPacedGroup("ledger", () -> false);
-  private final EventLoop loop = group.next();
+  private final EventLoopGroup group;
+  private final EventLoop loop;
   private final ExecutorService writer = createDiskExecutor("ledger-writer");
   private final ExecutorService reader = createDiskExecutor("ledger-reader");
   private final StorageFile file;
+  private final SocketNetwork network;
+  private final boolean replacement;
   private final LedgerNode node;
   private final FlushScheduler flushes;
 
@@ -52,25 +58,38 @@ public final class LedgerServer implements AutoCloseable {
             plan.getProcess(context.getName()).number() - 1,
             Epoch.computeIncarnation(
                 plan.countReplacements(context.getName()), configuration.incarnation()));
-    SocketNetwork network = new SocketNetwork(plan, context.getDialer(), loop);
+    replacement = plan.countReplacements(context.getName()) > 0;
     file = storage.openFile(LogFormat.FILE_NAME);
-    node =
-        new LedgerNode(
-            network.getMembership(),
-            identity,
-            file,
-            new LogExecutors(this::executeOnLoop, writer, reader),
-            network);
-    flushes =
-        new FlushScheduler(
-            loop,
-            plan.settings().load().workers(),
-            plan.settings().ledger().batchInterval(),
-            this::flushNode);
-    Handshake handshake = Handshake.of(plan);
+    group = EventLoops.createPacedGroup("ledger", () -> false);
+    loop = group.next();
+    network = new SocketNetwork(plan, context.getDialer(), loop);
+    try {
+      node =
+          new LedgerNode(
+              network.getMembership(),
+              identity,
+              file,
+              new LogExecutors(this::executeOnLoop, writer, reader),
+              network);
+      flushes =
+          new FlushScheduler(
+              loop,
+              plan.settings().load().workers(),
+              plan.settings().ledger().batchInterval(),
+              this::flushNode);
+      bindListener(context);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+    network.start(node);
+  }
+
+  private void bindListener(ProcessContext context) throws IOException {
+    Handshake handshake = Handshake.of(context.getPlan());
     Listeners.bind(
         group,
-        configuration.bindHost(),
+        context.getConfiguration().bindHost(),
         context.getPort(),
         new ChannelInitializer<>() {
           @Override
@@ -79,7 +98,23 @@ public final class LedgerServer implements AutoCloseable {
             channel.pipeline().addLast(new RequestChannel(channel));
           }
         });
-    network.start(node);
+  }
+
+  /**
+   * A replacement is ready only once it has caught up, so that no second one starts before that.
+   */
+  @Override
+  public CompletableFuture<Void> awaitReady() {
+    CompletableFuture<Void> ready = new CompletableFuture<>();
+    Runnable poll =
+        () -> {
+          if (!replacement || node.getState() == NodeState.IN_SERVICE) {
+            ready.complete(null);
+          }
+        };
+    Future<?> polls =
+        loop.scheduleWithFixedDelay(poll, 0, STATE_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    return ready.thenRun(() -> polls.cancel(false));
   }
 
   /** Returns the node's state. Blocks, so it must not be called on the event loop. */
@@ -87,19 +122,31 @@ public final class LedgerServer implements AutoCloseable {
     return CompletableFuture.supplyAsync(node::getState, loop).join();
   }
 
+  /** Throws if a thread of the node may still run. */
   @Override
   public void close() throws IOException {
+    if (!loop.isShuttingDown()) {
+      loop.submit(network::close).awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
     EventLoops.shutDownGroup(group);
+    awaitTermination(group);
+    for (ExecutorService executor : List.of(writer, reader)) {
+      executor.shutdown();
+      awaitTermination(executor);
+    }
+    file.close();
+  }
+
+  private static void awaitTermination(ExecutorService executor) throws IOException {
     try {
-      group.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      for (ExecutorService executor : List.of(writer, reader)) {
-        executor.shutdown();
-        executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      if (!executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new IOException(
+            "a thread of the ledger node did not end within " + SHUTDOWN_TIMEOUT_SECONDS + " s");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while closing the ledger node");
     }
-    file.close();
   }
 
   private void executeOnLoop(Runnable task) {

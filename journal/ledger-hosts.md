@@ -1,0 +1,29 @@
+# Ledger nodes share their JVMs
+
+## Problem
+
+A night of 313 trials at once (`e77c9385`) put 21 ledger nodes on each two-core machine. In its first minutes, 127 attempts became invalid at their
+start, with gaps of 3 to 11 s in majority contact. Those machines had no idle time for three minutes, mostly in user time. Each node was a cold JVM that
+interpreted and compiled the same code, so a new node's event loop got a small share of a core while it loaded classes. Each rerun added three more starts.
+
+[An earlier estimate](harness-overhead.md#one-ledger-service-per-machine) had rejected a shared service. It looked only at the steady state, and assumed
+that a service must share its fsyncs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Count gaps only from the start of the load | Not built. It changes the protocol, and the load would begin on nodes that still stall |
+| Start fewer nodes at once | `StartLimiter` already did. A node is ready long before it has compiled its code |
+| The nodes inside the agent | Not built. On one machine, a pause of the agent would stop a majority, and a ledger bug would kill the databases |
+| One JVM with one event loop, file and fsync | Not built. Trials' batches are not in phase, so sharing an fsync delays them, and the file's format would change |
+| One JVM per agent and node number, with each node's own threads and file | Chosen. `LedgerNode` and its simulation are unchanged |
+
+## Design
+
+The agent talks to each node over a channel of the host's standard input and output, with the control lines of any role process. An incarnation has exited
+only when the host has confirmed that its threads have ended, or when the host has died, so two incarnations never share a file. A host that does not
+confirm within 20 s is killed. The last node ends with its host, which makes a single trial behave as before.
+
+An uncaught exception halts the whole host, because a node with inconsistent state must not vote while it closes. The price: a bug that one attempt
+triggers on a majority of its nodes can make its neighbours invalid. It cannot change their counts.
