@@ -15,6 +15,7 @@ import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.rules.trial.PrimaryTimeline;
 import org.lossmeter.rules.trial.RoleHistory;
 
 /** The role observations of all of an attempt's controllers, stored in the ledger in batches. */
@@ -26,6 +27,7 @@ final class RoleLog {
   /** Each node's last observation before the current round, and all later ones. */
   private final List<RoleObservation> roundObservations = new ArrayList<>();
 
+  private final Map<Long, PrimaryTimeline> timelinesByStart = new HashMap<>();
   private @Nullable RoleHistory history;
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
   private int batchCount;
@@ -62,7 +64,7 @@ final class RoleLog {
       latestByNode.put(observation.node(), observation);
       observations.add(observation);
       roundObservations.add(observation);
-      history = null;
+      discardHistory();
     }
   }
 
@@ -103,7 +105,7 @@ final class RoleLog {
         earlier.remove(index);
       }
     }
-    history = null;
+    discardHistory();
   }
 
   /** Covers only the current round, so that its cost does not grow with the trial. */
@@ -112,6 +114,17 @@ final class RoleLog {
       history = new RoleHistory(roundObservations);
     }
     return history;
+  }
+
+  /** Triggers request a timeline every 10 ms, so it is kept until the history changes. */
+  PrimaryTimeline getTimeline(long fromMillis) {
+    return timelinesByStart.computeIfAbsent(
+        fromMillis, unused -> new PrimaryTimeline(getHistory(), fromMillis, Long.MAX_VALUE));
+  }
+
+  private void discardHistory() {
+    history = null;
+    timelinesByStart.clear();
   }
 
   /**

@@ -142,7 +142,8 @@ public final class RoleMonitor {
 
   /** Returns the primaries of the current round from {@code fromMillis} until now. */
   public PrimaryTimeline getTimeline(long fromMillis) {
-    return new PrimaryTimeline(getHistory(), fromMillis, Long.MAX_VALUE);
+    detectGap();
+    return roleLog.getTimeline(fromMillis);
   }
 
   /** Returns the promotion of each node that is writable now. */
