@@ -19,7 +19,7 @@ import org.lossmeter.settings.InventoryLoader;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 
-/** Checks the manual's links, examples and length. */
+/** Checks the manual's links and examples. */
 class DocumentationTest {
   private static final Path ROOT = Path.of("../..");
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```.*?^```");
