@@ -5,11 +5,27 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.BuildInfo;
 
-/** A machine's capacity, and the highest coordinator generation that has claimed it. */
+/**
+ * A machine's capacity, and the highest coordinator generation that has claimed it.
+ *
+ * @param machineId equal for the agents of one machine, whatever their addresses; null if unknown
+ */
 public record MachineInfo(
-    int cores, long memoryBytes, long freeDiskBytes, String version, long generation) {
+    int cores,
+    long memoryBytes,
+    long freeDiskBytes,
+    String version,
+    long generation,
+    @Nullable String machineId,
+    @Nullable MachineUsage usage) {
+  public MachineInfo(
+      int cores, long memoryBytes, long freeDiskBytes, String version, long generation) {
+    this(cores, memoryBytes, freeDiskBytes, version, generation, null, null);
+  }
+
   /** Measures this machine and the file system of {@code directory}. */
   public static MachineInfo measure(Path directory) throws IOException {
     return new MachineInfo(
@@ -17,6 +33,19 @@ public record MachineInfo(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
         Files.getFileStore(directory).getUsableSpace(),
         BuildInfo.getVersion(),
-        0);
+        0,
+        readMachineId(),
+        MachineUsage.measure());
+  }
+
+  /** Virtual machines that were restored from one snapshot share the boot ID. */
+  private static @Nullable String readMachineId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
+          + "/"
+          + Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException e) {
+      return null;
+    }
   }
 }

@@ -90,7 +90,9 @@ public final class AgentService implements AgentApi {
               Objects.requireNonNullElse(options.memoryBytes(), measured.memoryBytes()),
               measured.freeDiskBytes(),
               measured.version(),
-              highestGeneration);
+              highestGeneration,
+              measured.machineId(),
+              measured.usage());
         });
   }
 

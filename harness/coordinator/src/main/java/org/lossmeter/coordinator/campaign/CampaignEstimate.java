@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,19 +26,22 @@ import org.lossmeter.report.view.PlanForecast;
 public final class CampaignEstimate {
   private static final Duration DEFAULT_TARGET_DURATION = Duration.ofHours(8);
 
+  /** The search for the number of concurrent trials advances by this fraction of it. */
+  private static final int SEARCH_STEP_DIVISOR = 100;
+
+  private final List<Shape> trialShapes;
   private final CampaignPlan plan;
   private final List<MachineLoad> machines;
   private final CampaignLimits limits;
-  private final Map<Shape, Integer> trialCounts = new LinkedHashMap<>();
+  private final Map<Shape, Integer> trialCounts;
 
   public CampaignEstimate(CampaignPlan plan, List<MachineLoad> machines, CampaignLimits limits) {
     this.plan = plan;
     this.machines = machines;
     this.limits = limits;
     TrialShapes shapes = new TrialShapes();
-    for (CampaignTrial trial : plan.trials()) {
-      trialCounts.merge(shapes.estimateShape(trial), 1, Integer::sum);
-    }
+    this.trialShapes = plan.trials().stream().map(shapes::estimateShape).toList();
+    this.trialCounts = shapes.countShapes(plan.trials());
   }
 
   public List<String> formatLines() {
@@ -60,7 +63,7 @@ public final class CampaignEstimate {
                         Numbers.formatCount(count, "trial"),
                         ProgressText.formatElapsed(shape.duration()),
                         computeDemand(shape))));
-    lines.add(describeRequirement());
+    lines.addAll(describeRequirements());
     lines.add(
         "Usable on %s: %s."
             .formatted(
@@ -83,46 +86,102 @@ public final class CampaignEstimate {
   }
 
   /** Sizes the machines for the shape that takes the most time in total. */
-  private String describeRequirement() {
+  private List<String> describeRequirements() {
     Duration target = Objects.requireNonNullElse(limits.deadline(), DEFAULT_TARGET_DURATION);
-    Shape dominant = Collections.max(trialCounts.keySet(), Comparator.comparing(this::sumDuration));
-    long batchCount = target.dividedBy(dominant.duration());
-    if (batchCount == 0) {
-      return "A single trial takes longer than " + formatHours(target) + ".";
+    if (trialShapes.stream().anyMatch(shape -> shape.duration().compareTo(target) > 0)) {
+      return List.of("A single trial takes longer than " + formatHours(target) + ".");
     }
-    Duration total =
-        trialCounts.keySet().stream().map(this::sumDuration).reduce(Duration.ZERO, Duration::plus);
-    long parallelCount =
-        (long) Math.ceil((double) total.toMillis() / dominant.duration().toMillis() / batchCount);
-    return "Needed to finish in %s: %s at once, with %s."
-        .formatted(
-            formatHours(target),
-            Numbers.formatCount(parallelCount, "trial"),
-            computeDemand(dominant).times(parallelCount));
+    Shape dominant = findDominantShape();
+    int parallelCount = findParallelCount(target, /* staggered= */ false);
+    Resources demand = computeDemand(dominant);
+    Resources required = demand.times(parallelCount);
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Needed to finish in %s: %s at once, with %s."
+            .formatted(formatHours(target), Numbers.formatCount(parallelCount, "trial"), required));
+    if (dominant.growth().allowsStaggering()) {
+      int staggeredCount = findParallelCount(target, /* staggered= */ true);
+      long diskBytes = Math.round(sumStaggeredDiskBytes(staggeredCount));
+      if (diskBytes < required.diskBytes() && staggeredCount < trialShapes.size()) {
+        lines.add(
+            "  With the staggered starts that a smaller disk gets: %s at once, with %s."
+                .formatted(
+                    Numbers.formatCount(staggeredCount, "trial"),
+                    demand.times(staggeredCount).withDiskBytes(diskBytes)));
+      }
+    }
+    return lines;
+  }
+
+  /** Returns how many concurrent trials meet {@code target}, or the number of all trials. */
+  private int findParallelCount(Duration target, boolean staggered) {
+    int count = (int) Math.max(1, sumDurations().dividedBy(target));
+    while (count < trialShapes.size() && simulateCampaign(count, staggered).compareTo(target) > 0) {
+      count += 1 + count / SEARCH_STEP_DIVISOR;
+    }
+    return Math.min(count, trialShapes.size());
+  }
+
+  private Duration simulateCampaign(int parallelCount, boolean staggered) {
+    return CampaignTimeline.computeDuration(
+        trialShapes,
+        shape ->
+            new StartSchedule(
+                parallelCount,
+                staggered ? shape.duration().dividedBy(parallelCount) : Duration.ZERO,
+                Resources.NONE),
+        Integer.MAX_VALUE,
+        Integer.MAX_VALUE);
+  }
+
+  private Duration sumDurations() {
+    return trialCounts.keySet().stream()
+        .map(this::sumDuration)
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** The shapes take turns, so each has its share of the time. */
+  private double sumStaggeredDiskBytes(long parallelCount) {
+    Duration total = sumDurations();
+    return trialCounts.keySet().stream()
+        .mapToDouble(
+            shape ->
+                (double) shape.sumResources().diskBytes()
+                    * shape.growth().computePeakShare(parallelCount)
+                    * (double) sumDuration(shape).toMillis()
+                    / (double) total.toMillis())
+        .sum();
   }
 
   private String describeDuration() {
-    Duration shared = Duration.ZERO;
-    Duration longest = Duration.ZERO;
-    int longestParallelCount = 1;
-    int limit = Math.min(limits.maxParallel(), plan.trials().size());
-    for (Map.Entry<Shape, Integer> entry : trialCounts.entrySet()) {
-      Shape shape = entry.getKey();
+    Map<Shape, StartSchedule> schedules = new HashMap<>();
+    for (Shape shape : trialCounts.keySet()) {
       Placer.requirePlacement(shape.demand(), machines);
-      int parallelCount = Placer.countConcurrentTrials(shape.demand(), machines, limit);
-      shared = shared.plus(sumDuration(shape).dividedBy(parallelCount));
-      int batchCount = (entry.getValue() + parallelCount - 1) / parallelCount;
-      if (shape.duration().multipliedBy(batchCount).compareTo(longest) > 0) {
-        longest = shape.duration().multipliedBy(batchCount);
-        longestParallelCount = parallelCount;
-      }
+      schedules.put(
+          shape, StartSchedule.compute(shape, trialCounts, limits.maxParallel(), machines));
     }
-    Duration total = Collections.max(List.of(shared, longest));
+    List<Placement> first =
+        Placer.placeTrials(
+            trialShapes.stream().limit(limits.maxParallel()).map(Shape::demand).iterator(),
+            machines.stream().map(machine -> machine.withUnmeasured(true)).toList());
+    SetupLimit setupLimit = new SetupLimit(machines, List.of());
+    Duration total =
+        CampaignTimeline.computeDuration(
+            trialShapes,
+            shape -> Objects.requireNonNull(schedules.get(shape)),
+            first.size(),
+            (int) first.stream().filter(setupLimit::tryStart).count());
     return "Estimated duration there, without reruns: %s (%s), with up to %s at once."
         .formatted(
             formatHours(total),
             ProgressText.formatElapsed(total),
-            Numbers.formatCount(longestParallelCount, "trial"));
+            Numbers.formatCount(
+                Objects.requireNonNull(schedules.get(findDominantShape())).parallelCount(),
+                "trial"));
+  }
+
+  private Shape findDominantShape() {
+    return Collections.max(trialCounts.keySet(), Comparator.comparing(this::sumDuration));
   }
 
   private Resources computeDemand(Shape shape) {

@@ -10,6 +10,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
+import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.report.CampaignResult;
 
@@ -92,8 +93,10 @@ public final class CampaignScheduler {
       limits
           .findGracePeriod(getElapsed())
           .ifPresent(gracePeriod -> context.getCancellation().cancel(DEADLINE_CAUSE, gracePeriod));
-      List<CampaignTrial> trials = listStartableTrials();
-      startTrials(trials);
+      List<CampaignTrial> queued = listQueuedTrials();
+      List<CampaignTrial> trials =
+          admission.selectTrials(queued, running.countAttempts(), getElapsed());
+      startTrials(trials, queued);
       if (running.countAttempts() > 0) {
         lastBusy = getElapsed();
       } else if (trials.isEmpty()) {
@@ -106,6 +109,7 @@ public final class CampaignScheduler {
       publisher.publishProgress(getElapsed());
       running.cancelStoppedProfiles();
       running.cancelSlowAttempts(admission);
+      running.cancelExcessAttempts(admission, getElapsed());
       Optional<Completion> completion = running.awaitCompletion(TICK_INTERVAL);
       while (completion.isPresent()) {
         recovery.recordCompletion(completion.get().key());
@@ -113,20 +117,24 @@ public final class CampaignScheduler {
         manifests.publishFindings();
         publisher.logCompletion(completion.get());
         admission.recordCompletion(
-            completion.get().trial(), completion.get().placement(), completion.get().summary());
+            completion.get().trial(),
+            completion.get().placement(),
+            completion.get().summary(),
+            getElapsed());
         completion = running.awaitCompletion(Duration.ZERO);
       }
     }
   }
 
-  private List<CampaignTrial> listStartableTrials() {
+  private List<CampaignTrial> listQueuedTrials() {
     if (context.getCancellation().isCancelled() || manifests.isComplete()) {
       return List.of();
     }
-    return admission.selectTrials(queue.listQueuedTrials(), running.countAttempts(), getElapsed());
+    return queue.listQueuedTrials();
   }
 
-  private void startTrials(List<CampaignTrial> trials) throws IOException {
+  private void startTrials(List<CampaignTrial> trials, List<CampaignTrial> queued)
+      throws IOException {
     // A campaign with an attached cluster runs one attempt at a time, so none is running here.
     Optional<String> clusterName =
         trials.stream().findFirst().map(trial -> trial.settings().database().cluster());
@@ -136,15 +144,24 @@ public final class CampaignScheduler {
       return;
     }
     boolean unsettled = context.getFleet().hasUnsettledMachine();
+    List<MachineLoad> machines = context.getFleet().listAvailableMachines();
+    SetupLimit setupLimit =
+        new SetupLimit(
+            machines.stream().filter(context.getFleet().getReservations()::hasUsage).toList(),
+            running.listSetups());
     Map<AttemptInfo, Placement> attempts = new LinkedHashMap<>();
-    for (Admission.Start start :
-        admission.placeTrials(trials, context.getFleet().listAvailableMachines())) {
+    for (Admission.Start start : admission.placeTrials(trials, queued, machines, getElapsed())) {
       Placement placement = owner.map(start.placement()::moveController).orElse(start.placement());
       if (unsettled && !placement.hasSeparateLedgerNodes()) {
         // Seconds of waiting cost less than a whole attempt whose ledger nodes share a machine.
         break;
       }
+      if (!setupLimit.tryStart(placement)) {
+        // The placement has left capacity for this trial, so the later ones cannot starve it.
+        continue;
+      }
       context.getFleet().warnOfSharedLedgerMachines(placement);
+      admission.recordStart(new Admission.Start(start.trial(), placement), getElapsed());
       attempts.put(running.planAttempt(start.trial(), placement), placement);
     }
     if (attempts.isEmpty()) {

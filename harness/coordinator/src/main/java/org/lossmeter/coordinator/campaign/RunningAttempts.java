@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,8 @@ final class RunningAttempts implements AutoCloseable {
       AttemptKey key, CampaignTrial trial, Placement placement, AttemptSummary summary) {}
 
   /** What stopping one attempt takes. */
-  private record Handle(TrialSettings settings, Placement placement, Cancellation cancellation) {}
+  private record Handle(
+      TrialSettings settings, Placement placement, Cancellation cancellation, long startNanos) {}
 
   private final CampaignContext context;
   private final TrialQueue queue;
@@ -79,6 +81,24 @@ final class RunningAttempts implements AutoCloseable {
 
   int countAttempts() {
     return runners.size();
+  }
+
+  /** Returns the placements of the attempts that {@link SetupLimit} counts. */
+  List<Placement> listSetups() {
+    List<Placement> placements = new ArrayList<>();
+    handles.forEach(
+        (key, handle) -> {
+          if (System.nanoTime() - handle.startNanos < SetupLimit.MAX_DURATION.toNanos()) {
+            AttemptProgress progress = Objects.requireNonNull(runners.get(key)).getProgress();
+            if (progress == null
+                || progress.phase() == Phase.SETUP
+                || (progress.phase() == Phase.LOAD
+                    && progress.elapsedMillis() < SetupLimit.WARM_UP_DURATION.toMillis())) {
+              placements.add(handle.placement);
+            }
+          }
+        });
+    return placements;
   }
 
   List<CampaignStatus.RunningAttempt> describeAttempts() {
@@ -172,6 +192,29 @@ final class RunningAttempts implements AutoCloseable {
         });
   }
 
+  /** Ends attempts after their current rounds, before they fill a disk. */
+  void cancelExcessAttempts(Admission admission, Duration elapsed) {
+    for (String trialId :
+        admission.listExcessTrialIds(id -> findUncancelled(id).isPresent(), elapsed)) {
+      findUncancelled(trialId)
+          .ifPresent(
+              cancellation -> {
+                context.logLine(
+                    trialId
+                        + ": its disk is nearly full, so a later attempt runs the remaining rounds.");
+                cancellation.cancel("a lack of disk space", CampaignLimits.MAX_GRACE_PERIOD);
+              });
+    }
+  }
+
+  private Optional<Cancellation> findUncancelled(String trialId) {
+    return handles.entrySet().stream()
+        .filter(entry -> entry.getKey().trialId().equals(trialId))
+        .map(entry -> entry.getValue().cancellation)
+        .filter(cancellation -> !cancellation.isCancelled())
+        .findFirst();
+  }
+
   /** Waits up to {@code timeout} for an attempt to end, and records its result in the queue. */
   Optional<Completion> awaitCompletion(Duration timeout) throws IOException, InterruptedException {
     Future<Completion> future = completions.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
@@ -224,7 +267,7 @@ final class RunningAttempts implements AutoCloseable {
             placement);
     Runnable release = context.getFleet().getReservations().reserveResources(placement);
     runners.put(key, runner);
-    handles.put(key, new Handle(info.settings(), placement, cancellation));
+    handles.put(key, new Handle(info.settings(), placement, cancellation, System.nanoTime()));
     queue.recordStart(key);
 
     completions.submit(

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.report.CampaignBuilder;
 import org.lossmeter.report.CampaignInfo;
 import org.lossmeter.report.CampaignResult;
@@ -36,7 +37,10 @@ import org.lossmeter.settings.CampaignLoader;
  * restarted coordinator that replays them gets the same queue. No I/O; not thread-safe.
  */
 final class TrialQueue {
-  /** How often a trial that was degraded before its fault queues again without using a rerun. */
+  /**
+   * How often a trial that was degraded or lost its ledger before its fault queues again without
+   * using a rerun.
+   */
   static final int MAX_REQUEUE_COUNT = 3;
 
   /** Bounds the work of each listing. Later ones return the further trials that a row lacks. */
@@ -316,6 +320,12 @@ final class TrialQueue {
         && AttemptRules.isReplaceable(attempt);
   }
 
+  /** Returns whether the ledger lost its majority without a planned harness fault. */
+  static boolean hasLostLedger(CampaignTrial trial, AttemptSummary attempt) {
+    return attempt.reasons().contains(Reason.LEDGER_MAJORITY_LOST)
+        && trial.settings().harnessFaults().isEmpty();
+  }
+
   /** A trial that {@code --until-answer} is about to add has no entry yet. */
   private CampaignTrial selectRemainingRounds(CampaignTrial trial) {
     Entry entry = entries.get(trial.id());
@@ -342,7 +352,12 @@ final class TrialQueue {
                         && !AttemptChain.leavesRounds(attempt, trial.expectation()))
             .count();
     long degradedCount =
-        attempts.stream().filter(attempt -> isDegradedBeforeFault(trial, attempt)).count();
+        attempts.stream()
+            .filter(
+                attempt ->
+                    isDegradedBeforeFault(trial, attempt)
+                        || (hasLostLedger(trial, attempt) && !attempt.evidence().faultBegan()))
+            .count();
     return (entry.openChain != null || !AttemptChain.completesTrial(attempts, trial.expectation()))
         && endedCount - Math.min(degradedCount, MAX_REQUEUE_COUNT) <= plan.maxReruns();
   }

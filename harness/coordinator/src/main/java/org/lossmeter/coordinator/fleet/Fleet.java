@@ -85,7 +85,7 @@ public final class Fleet implements Closeable {
     // A run without an inventory has one machine by design.
     Consumer<String> inventoryLog = localAgent == null ? log : line -> {};
     this.slowMachines = new SlowMachines(System::nanoTime, inventoryLog);
-    this.ledgerWarnings = new SharedLedgerWarnings(inventoryLog);
+    this.ledgerWarnings = new SharedLedgerWarnings(reservations::getMachineId, inventoryLog);
     this.connections = connections;
     this.localAgent = localAgent;
     this.heartbeats = new Heartbeats(membership, reservations, log);

@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.fleet;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,14 +13,31 @@ import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Resources;
 import org.lossmeter.coordinator.placement.Traffic;
 import org.lossmeter.settings.NetworkCapacity;
+import org.lossmeter.settings.Role;
 
 /** The capacity of each machine and the part of it that running attempts hold. Thread-safe. */
 public final class Reservations {
   /** The share of a machine that trials may reserve. The rest absorbs bursts and the agent. */
   private static final double USABLE_SHARE = 0.85;
 
+  /** Disk use has no bursts, so a disk keeps the larger of this share and these bytes free. */
+  private static final double DISK_MARGIN_SHARE = 0.05;
+
+  private static final double DISK_MARGIN_BYTES = 1.5e9;
+
+  /** How long a machine runs its first trials before its use counts as measured. */
+  public static final Duration MEASUREMENT_TIME =
+      Duration.ofSeconds(
+          Heartbeats.INTERVAL_SECONDS
+              * (UsageWindow.SKIPPED_SAMPLE_COUNT + UsageWindow.MIN_SAMPLE_COUNT));
+
   /** Each degraded attempt multiplies what its machines admit by this, starting at their peak. */
   private static final double LIMIT_DECREASE_FACTOR = 0.9;
+
+  private static final double LEDGER_LIMIT_DECREASE_FACTOR = 0.75;
+
+  /** Below this utilization, a lost ledger had another cause than overload. */
+  private static final double MIN_LEDGER_LIMIT = 0.2;
 
   private static final double LIMIT_INCREASE_PER_SUCCESS = 0.02;
 
@@ -28,8 +46,10 @@ public final class Reservations {
   /** The disk capacity when the machine was last idle, less the data that was kept since. */
   private final Map<Endpoint, Long> idleDiskBytes = new HashMap<>();
 
-  /** The usable part of the free disk space at the last heartbeat. */
-  private final Map<Endpoint, Long> freeDiskBytes = new HashMap<>();
+  /** The reply to the last heartbeat. */
+  private final Map<Endpoint, MachineInfo> infos = new HashMap<>();
+
+  private final Map<Endpoint, UsageWindow> usageWindows = new HashMap<>();
 
   private final Map<Endpoint, Double> peakUtilizations = new HashMap<>();
   private NetworkCapacity network;
@@ -43,7 +63,7 @@ public final class Reservations {
     return new Resources(
         (long) (info.cores() * 1e3 * USABLE_SHARE),
         (long) (info.memoryBytes() * USABLE_SHARE),
-        (long) (info.freeDiskBytes() * USABLE_SHARE),
+        computeUsableDiskBytes(info.freeDiskBytes()),
         new Traffic(
                 network.packetsPerSecond(), network.megabitsPerSecond() * 1_000_000L / Byte.SIZE)
             .times(USABLE_SHARE));
@@ -60,11 +80,65 @@ public final class Reservations {
     if (machine.isIdle()) {
       idleDiskBytes.put(agent, measured.diskBytes());
     }
-    freeDiskBytes.put(agent, measured.diskBytes());
+    infos.put(agent, info);
+    if (info.usage() != null) {
+      usageWindows
+          .computeIfAbsent(agent, absent -> new UsageWindow())
+          .addUsage(info.usage(), (double) machine.reserved().millicores() / (info.cores() * 1e3));
+    }
     machines.put(
         agent,
         limitToFreeDisk(
             machine.withCapacity(measured.withDiskBytes(idleDiskBytes.getOrDefault(agent, 0L)))));
+  }
+
+  /**
+   * Returns {@code machine} with the limits that its measured use sets. They never exceed its
+   * capacity. See journal/measured-admission.md.
+   */
+  public synchronized MachineLoad applyUsage(MachineLoad machine) {
+    UsageWindow window = usageWindows.get(machine.agent());
+    if (window == null) {
+      return machine;
+    }
+    Resources reserved = machine.reserved();
+    long unavailableBytes =
+        machine.capacity().memoryBytes()
+            - (long) ((double) window.getAvailableMemoryBytes() * USABLE_SHARE);
+    MachineLoad limited =
+        machine.isIdle() || unavailableBytes <= reserved.memoryBytes()
+            ? machine
+            : machine.withReserved(reserved.withMemoryBytes(unavailableBytes));
+    return window.isMeasured()
+        ? limited.withUtilizationLimit(
+            Math.min(
+                machine.utilizationLimit(),
+                window.computeReservableShare(USABLE_SHARE) / USABLE_SHARE))
+        : limited.withUnmeasured(true);
+  }
+
+  /** Returns whether the agent of {@code machine} reports what its cores are used for. */
+  public synchronized boolean hasUsage(MachineLoad machine) {
+    return usageWindows.containsKey(machine.agent());
+  }
+
+  /** Returns the free disk space at the last heartbeat. */
+  public synchronized long getFreeDiskBytes(Endpoint agent) {
+    MachineInfo info = infos.get(agent);
+    return info == null ? 0 : info.freeDiskBytes();
+  }
+
+  /** Returns the part of {@code freeDiskBytes} that trials may reserve. */
+  public static long computeUsableDiskBytes(long freeDiskBytes) {
+    double freeBytes = (double) freeDiskBytes;
+    double marginBytes = Math.max(DISK_MARGIN_BYTES, freeBytes * DISK_MARGIN_SHARE);
+    return (long) Math.max(freeBytes * USABLE_SHARE, freeBytes - marginBytes);
+  }
+
+  /** Returns a value that is equal for the agents of one machine. */
+  synchronized String getMachineId(Endpoint agent) {
+    MachineInfo info = infos.get(agent);
+    return info == null || info.machineId() == null ? agent.host() : info.machineId();
   }
 
   /** Applies from each machine's next {@link #updateCapacity}. */
@@ -106,11 +180,12 @@ public final class Reservations {
   }
 
   /**
-   * Adapts what the machines of an attempt's workers and database nodes admit to the attempt's
-   * health.
+   * Lowers what the machines of a degraded attempt's workers and database nodes admit, or raises it
+   * on all machines of a healthy one.
    */
   public synchronized void recordHealth(Placement placement, boolean degraded) {
-    for (Endpoint agent : placement.listDataPathAgents()) {
+    for (Endpoint agent :
+        degraded ? placement.listDataPathAgents() : placement.processesByAgent().keySet()) {
       machines.computeIfPresent(
           agent,
           (key, machine) ->
@@ -120,6 +195,25 @@ public final class Reservations {
                               machine.utilizationLimit(), peakUtilizations.getOrDefault(agent, 1.0))
                           * LIMIT_DECREASE_FACTOR
                       : Math.min(1, machine.utilizationLimit() + LIMIT_INCREASE_PER_SUCCESS)));
+    }
+  }
+
+  /**
+   * Lowers what the machines of an attempt's ledger nodes admit. The other attempts that fail there
+   * at the same time do not lower it further.
+   */
+  public synchronized void recordLostLedger(Placement placement) {
+    for (Endpoint agent : placement.listAgents(role -> role == Role.LEDGER)) {
+      Double peak = peakUtilizations.remove(agent);
+      if (peak != null) {
+        machines.computeIfPresent(
+            agent,
+            (key, machine) ->
+                machine.withUtilizationLimit(
+                    Math.min(
+                        machine.utilizationLimit(),
+                        Math.max(MIN_LEDGER_LIMIT, peak * LEDGER_LIMIT_DECREASE_FACTOR))));
+      }
     }
   }
 
@@ -143,7 +237,8 @@ public final class Reservations {
   }
 
   private MachineLoad limitToFreeDisk(MachineLoad machine) {
-    long limit = machine.reserved().diskBytes() + freeDiskBytes.getOrDefault(machine.agent(), 0L);
+    long limit =
+        machine.reserved().diskBytes() + computeUsableDiskBytes(getFreeDiskBytes(machine.agent()));
     return machine.withCapacity(
         machine.capacity().withDiskBytes(Math.min(machine.capacity().diskBytes(), limit)));
   }

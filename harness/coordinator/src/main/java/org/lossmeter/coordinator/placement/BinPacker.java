@@ -15,7 +15,8 @@ import org.lossmeter.settings.Role;
  * processes.
  *
  * <p>A compact trial instead takes the emptiest machine, and its ledger nodes gather on machines
- * without workers and database nodes. Losing such a machine then costs no round.
+ * without workers and database nodes. Losing such a machine then costs no round. Many attempts
+ * depend on it, so it is filled only halfway while others are emptier.
  */
 final class BinPacker {
   private record Candidate(
@@ -77,6 +78,7 @@ final class BinPacker {
     return trial.mode() == PlacementMode.COMPACT
         ? group.get(0).role() == Role.LEDGER
             && candidate.machine.reserved().dataPathProcessCount() == 0
+            && candidate.utilization <= MachineLoad.CAUTIOUS_LIMIT
         : candidate.utilization <= targetUtilization;
   }
 }

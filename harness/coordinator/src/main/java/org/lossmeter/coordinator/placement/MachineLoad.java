@@ -7,9 +7,11 @@ import org.lossmeter.common.Endpoint;
  * A snapshot of what one machine offers to trials and how much of that is reserved.
  *
  * @param utilizationLimit the share of the cores and the network that several trials may reserve
- *     together; below 1 after attempts have degraded here
+ *     together; below 1 if attempts have degraded here, or if the measured use exceeds the
+ *     reservations
  * @param backoffCount how often the machine was found slow since it last completed a trial
  * @param slow whether the last of those backoffs still lasts
+ * @param unmeasured whether the machine's speed is not known yet
  */
 @RecordBuilder
 public record MachineLoad(
@@ -18,10 +20,14 @@ public record MachineLoad(
     Resources reserved,
     double utilizationLimit,
     int backoffCount,
-    boolean slow)
+    boolean slow,
+    boolean unmeasured)
     implements MachineLoadBuilder.With {
+  /** Suits a machine that is half as fast as the estimates assume. */
+  static final double CAUTIOUS_LIMIT = 0.5;
+
   public MachineLoad(Endpoint agent, Resources capacity, Resources reserved) {
-    this(agent, capacity, reserved, 1, 0, false);
+    this(agent, capacity, reserved, 1, 0, false, false);
   }
 
   public boolean isIdle() {
@@ -39,7 +45,8 @@ public record MachineLoad(
 
   /** One trial is exempt from {@code utilizationLimit}, so that the limit can rise again. */
   boolean isWithinLimits(boolean singleTrial) {
-    return hasEnoughMemoryAndDisk() && computeUtilization() <= (singleTrial ? 1 : utilizationLimit);
+    double limit = unmeasured ? Math.min(CAUTIOUS_LIMIT, utilizationLimit) : utilizationLimit;
+    return hasEnoughMemoryAndDisk() && computeUtilization() <= (singleTrial ? 1 : limit);
   }
 
   /** Returns the reserved share of the cores or of the network, whichever is larger. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.PlacementMode;
 import org.lossmeter.settings.Role;
@@ -19,16 +20,33 @@ import org.lossmeter.settings.topology.ProcessSpec;
 public final class ResourceModel {
 
   /** CPU time for a JVM's start-up and compilation. It dominates a short trial. */
-  private static final long WARM_UP_CPU_MILLIS = 1_200;
+  private static final long WARM_UP_CPU_MILLIS = 1_400;
 
   /** Typical time for set-up, a promotion after the load's end, the final read and teardown. */
   private static final Duration TRIAL_OVERHEAD = Duration.ofSeconds(8);
 
-  private static final long PROCESS_MEMORY_BYTES = 192L << 20;
+  /** What real servers add to the set-up, and to each round's restart and restore. */
+  private static final Duration SERVER_SETUP_TIME = Duration.ofSeconds(15);
+
+  private static final Duration SERVER_RESTORE_TIME = Duration.ofSeconds(6);
+
+  /** A small JVM's private memory and its part of the pages that all of them share. */
+  private static final long JVM_MEMORY_BYTES = 56L << 20;
+
+  private static final long WORKER_MEMORY_BYTES = 72L << 20;
+  private static final long MEMORY_BYTES_PER_CLIENT = 16L << 10;
+
+  /** Limits the payloads that a worker holds for the writes in flight. */
+  private static final long MAX_WORKER_BUFFER_BYTES = 192L << 20;
+
+  /** Another failover tool than the built-in one is not a JVM of known size. */
+  private static final long FAILOVER_TOOL_MEMORY_BYTES = 192L << 20;
+
   private static final long PROCESS_DISK_BYTES = 8L << 20;
-  private static final double WORKER_MICROS_PER_WRITE = 9;
+  private static final double WORKER_MICROS_PER_WRITE = 7.5;
+  private static final double LEDGER_MICROS_PER_WRITE = 0.75;
   private static final int MAX_LEDGER_BYTES_PER_WRITE = 8;
-  private static final double LEDGER_RECORD_BYTES = 3;
+  private static final double LEDGER_RECORD_BYTES = 2;
   private static final double LEDGER_ENTRY_HEADER_BYTES = 64;
 
   /** The share of a database node's estimated CPU that goes into serving clients. */
@@ -39,6 +57,8 @@ public final class ResourceModel {
    * this mean payload on, the disk holds the writes of rounds of twice the estimated length.
    */
   private static final double LARGE_PAYLOAD_BYTES = 4_096;
+
+  private static final int GROWTH_SAMPLE_COUNT = 8;
 
   private ResourceModel() {}
 
@@ -69,7 +89,8 @@ public final class ResourceModel {
           switch (role) {
             case DATABASE -> Math.round(node.cores() * 1e3);
             case WORKER -> workerMillicores;
-            case LEDGER, FAILOVER_MANAGER, CONTROLLER -> 0;
+            case LEDGER -> Math.round(LEDGER_MICROS_PER_WRITE * load.getPeakRate() / 1e3);
+            case FAILOVER_MANAGER, CONTROLLER -> 0;
           };
       long writeDiskBytes =
           switch (role) {
@@ -77,19 +98,15 @@ public final class ResourceModel {
             case LEDGER -> Math.round(writeCount * estimateLedgerBytesPerWrite(settings));
             case WORKER, FAILOVER_MANAGER, CONTROLLER -> 0;
           };
-      long millicores = Math.max(getMinMillicores(role), writeMillicores);
+      long millicores = Math.max(getMinMillicores(role, settings), writeMillicores);
       long replicaMillicores =
-          Math.max(getMinMillicores(role), Math.round(writeMillicores * (1 - PRIMARY_SHARE)));
+          Math.max(
+              getMinMillicores(role, settings), Math.round(writeMillicores * (1 - PRIMARY_SHARE)));
       long primaryMillicores = role == Role.DATABASE ? millicores - replicaMillicores : 0;
       Resources resources =
           new Resources(
               millicores + warmUpMillicores,
-              switch (role) {
-                case DATABASE -> node.memoryBytes();
-                case CONTROLLER ->
-                    Math.max(PROCESS_MEMORY_BYTES, 2 * schedule.estimateControllerBytes());
-                case LEDGER, WORKER, FAILOVER_MANAGER -> PROCESS_MEMORY_BYTES;
-              },
+              role == Role.DATABASE ? node.memoryBytes() : estimateMemoryBytes(role, settings),
               PROCESS_DISK_BYTES + writeDiskBytes,
               Traffic.NONE,
               role == Role.DATABASE || role == Role.WORKER ? 1 : 0);
@@ -111,11 +128,46 @@ public final class ResourceModel {
 
   public static Duration estimateDuration(TrialSettings settings) {
     RoundSchedule schedule = new RoundSchedule(settings);
+    Duration loadDuration = schedule.estimateLoadDuration();
+    Duration setupDuration = Duration.ZERO;
+    if (!hasBuiltinDatabase(settings)) {
+      Duration restores = SERVER_RESTORE_TIME.multipliedBy(settings.fault().count() - 1L);
+      loadDuration =
+          Collections.max(
+              List.of(loadDuration, schedule.coverRounds(Duration.ZERO).plus(restores)));
+      setupDuration = SERVER_SETUP_TIME;
+    }
     // A single round does not prolong the load, but can outlast it.
     return Collections.max(
-        List.of(
-            schedule.estimateLoadDuration().plus(TRIAL_OVERHEAD),
-            schedule.estimateFirstRoundEnd()));
+            List.of(loadDuration.plus(TRIAL_OVERHEAD), schedule.estimateFirstRoundEnd()))
+        .plus(setupDuration);
+  }
+
+  private static boolean hasBuiltinDatabase(TrialSettings settings) {
+    return settings.database().type().equals(DatabaseSettings.DEFAULT_TYPE);
+  }
+
+  /** Bounds the disk reservations of the trial's beginnings by a straight line. */
+  public static DiskGrowth estimateDiskGrowth(TrialSettings settings) {
+    Duration loadDuration =
+        new RoundSchedule(settings).coverRounds(settings.load().computeDuration());
+    double finalBytes = (double) sumResources(listProcesses(settings)).diskBytes();
+    int roundCount = settings.fault().count();
+    double initialShare = 0;
+    for (int index = 1; index < GROWTH_SAMPLE_COUNT; index++) {
+      double progress = (double) index / GROWTH_SAMPLE_COUNT;
+      TrialSettings beginning =
+          settings
+              .withLoad(
+                  settings
+                      .load()
+                      .withDuration(
+                          loadDuration.multipliedBy(index).dividedBy(GROWTH_SAMPLE_COUNT)))
+              .withFault(settings.fault().withCount((int) Math.ceil(roundCount * progress)));
+      double share = (double) sumResources(listProcesses(beginning)).diskBytes() / finalBytes;
+      initialShare = Math.max(initialShare, (share - progress) / (1 - progress));
+    }
+    return new DiskGrowth(Math.min(1, initialShare), loadDuration, estimateDuration(settings));
   }
 
   public static Resources sumResources(List<ProcessDemand> processes) {
@@ -131,6 +183,26 @@ public final class ResourceModel {
         ? new ResourceEstimate(0, 0, 0)
         : Adapters.find(settings.database().type())
             .estimateNodeResources(settings.withLoad(settings.load().withDuration(loadDuration)));
+  }
+
+  private static long estimateMemoryBytes(Role role, TrialSettings settings) {
+    LoadSettings load = settings.load();
+    return switch (role) {
+      case WORKER -> {
+        double inFlightBytes =
+            (double) load.getPeakRate()
+                * load.computeMeanPayloadBytes()
+                * (double) load.timeout().toSeconds();
+        yield WORKER_MEMORY_BYTES
+            + MEMORY_BYTES_PER_CLIENT * load.clients() / load.workers()
+            + Math.min(MAX_WORKER_BUFFER_BYTES, Math.round(inFlightBytes / load.workers()));
+      }
+      case CONTROLLER ->
+          WORKER_MEMORY_BYTES + 2 * new RoundSchedule(settings).estimateControllerBytes();
+      case FAILOVER_MANAGER ->
+          settings.failover().hasBuiltinManager() ? JVM_MEMORY_BYTES : FAILOVER_TOOL_MEMORY_BYTES;
+      case LEDGER, DATABASE -> JVM_MEMORY_BYTES;
+    };
   }
 
   /** In each batch, a worker appends one entry with a record for each client that got replies. */
@@ -165,12 +237,13 @@ public final class ResourceModel {
    * per write were measured at 60,000 writes/s and include it. A database node's includes its link
    * proxies in the agent.
    */
-  private static long getMinMillicores(Role role) {
+  private static long getMinMillicores(Role role, TrialSettings settings) {
     return switch (role) {
-      case DATABASE -> 200;
-      case WORKER -> 150;
-      case LEDGER -> 80;
-      case FAILOVER_MANAGER, CONTROLLER -> 25;
+      case DATABASE -> hasBuiltinDatabase(settings) ? 90 : 180;
+      case WORKER -> 60;
+      case LEDGER -> 35;
+      case CONTROLLER -> 60;
+      case FAILOVER_MANAGER -> 12;
     };
   }
 }

@@ -19,6 +19,10 @@ public record Resources(
     this(millicores, memoryBytes, diskBytes, traffic, 0);
   }
 
+  public Resources withMemoryBytes(long newMemoryBytes) {
+    return new Resources(millicores, newMemoryBytes, diskBytes, traffic, dataPathProcessCount);
+  }
+
   public Resources withDiskBytes(long newDiskBytes) {
     return new Resources(millicores, memoryBytes, newDiskBytes, traffic, dataPathProcessCount);
   }

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.campaign.Admission.Start;
 import org.lossmeter.coordinator.fleet.Reservations;
@@ -168,10 +167,33 @@ class AdmissionTest {
         AttemptSummaries.createSummary(Verdict.INCONCLUSIVE, evidence)
             .withReasons(List.of(Reason.UNDER_LOAD)));
 
-    KnownIssue.expectFailure(
-        "chance-slow-machine",
-        "Expecting empty but was",
-        () -> assertThat(listMachines()).filteredOn(MachineLoad::slow).isEmpty());
+    assertThat(listMachines()).filteredOn(MachineLoad::slow).isEmpty();
+  }
+
+  @Test
+  void aLedgerThatIsLostAtTheStartDelaysItsTrialsAndLowersItsMachinesLimitOnce() {
+    addMachines(30);
+    List<Start> starts = startTrials(trials);
+    Endpoint ledgerAgent = starts.get(0).placement().listAgents(Role.LEDGER::equals).get(0);
+    double utilization = getMachine(ledgerAgent).computeUtilization();
+    AttemptSummary ledgerLost =
+        AttemptSummaries.createSummary(Verdict.INVALID, AttemptEvidence.NONE.withFaultBegan(false))
+            .withReasons(List.of(Reason.LEDGER_MAJORITY_LOST));
+
+    starts.forEach(start -> completeAttempt(start, ledgerLost));
+
+    assertThat(startTrials(trials)).isEmpty();
+    assertThat(listMachines()).noneMatch(MachineLoad::slow);
+    elapsed = Duration.ofSeconds(10);
+    assertThat(startTrials(trials)).hasSameSizeAs(trials);
+    assertThat(getMachine(ledgerAgent).utilizationLimit()).isEqualTo(utilization * 0.75);
+  }
+
+  private MachineLoad getMachine(Endpoint agent) {
+    return listMachines().stream()
+        .filter(machine -> machine.agent().equals(agent))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Each letter of {@code rounds} is one finished round; u is under_load. */
@@ -206,7 +228,7 @@ class AdmissionTest {
   private void addMachines(int count) {
     for (int index = 0; index < count; index++) {
       reservations.updateCapacity(
-          new Endpoint("host" + index, 1), new MachineInfo(2, 8L << 30, 100L << 30, "", 0));
+          new Endpoint("host" + index, 1), new MachineInfo(1, 8L << 30, 100L << 30, "", 0));
     }
   }
 
@@ -218,14 +240,14 @@ class AdmissionTest {
   }
 
   private List<Start> startTrials(List<CampaignTrial> queued) {
-    List<Start> starts = admission.placeTrials(queued, listMachines());
+    List<Start> starts = admission.placeTrials(queued, queued, listMachines(), elapsed);
     starts.forEach(start -> releases.put(start, reservations.reserveResources(start.placement())));
     return starts;
   }
 
   private void completeAttempt(Start start, AttemptSummary summary) {
     releases.get(start).run();
-    admission.recordCompletion(start.trial(), start.placement(), summary);
+    admission.recordCompletion(start.trial(), start.placement(), summary, elapsed);
   }
 
   private List<MachineLoad> listMachines() {

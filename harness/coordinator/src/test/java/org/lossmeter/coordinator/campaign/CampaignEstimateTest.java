@@ -18,22 +18,36 @@ class CampaignEstimateTest {
       CampaignPlan.of(CampaignLoader.load(Path.of("../../examples/night.yaml"), 2));
 
   @Test
-  void needs42FullTrialsAtOnceForEightHours() {
+  void needs43FullTrialsAtOnceForEightHours() {
     assertThat(formatEstimate(10_000 * GIGABYTE, new CampaignLimits(38, null)))
         .contains(
             "313 trials with 36,145 rounds",
-            "finish in 8.00 hours: 42 trials at once",
-            "(8:01:42)");
+            "finish in 8.00 hours: 43 trials at once",
+            "(8:34:52)");
+  }
+
+  @Test
+  void staggersTheNightWithin56Cores48GigabytesOfMemoryAnd300OfDisk() {
+    Resources capacity = new Resources(56_000, 48 * GIGABYTE, 300 * GIGABYTE);
+
+    String estimate = formatEstimate(capacity, CampaignLimits.NONE);
+
+    assertThat(estimate)
+        .contains("staggered starts that a smaller disk gets: 46 trials at once")
+        .containsPattern("without reruns: (7\\.\\d|8\\.0)\\d hours");
   }
 
   @Test
   void statesRequirementsEvenIfMachineIsTooSmall() {
     assertThat(formatEstimate(GIGABYTE, new CampaignLimits(100, Duration.ofHours(4))))
-        .contains("finish in 4.00 hours: 83 trials at once", "not enough disk space");
+        .contains("finish in 4.00 hours: 97 trials at once", "not enough disk space");
   }
 
   private String formatEstimate(long diskBytes, CampaignLimits limits) {
-    Resources capacity = new Resources(256_000, 1024 * GIGABYTE, diskBytes);
+    return formatEstimate(new Resources(256_000, 1024 * GIGABYTE, diskBytes), limits);
+  }
+
+  private String formatEstimate(Resources capacity, CampaignLimits limits) {
     List<MachineLoad> machines =
         List.of(new MachineLoad(new Endpoint("node", 1), capacity, Resources.NONE));
     return String.join("\n", new CampaignEstimate(night, machines, limits).formatLines());

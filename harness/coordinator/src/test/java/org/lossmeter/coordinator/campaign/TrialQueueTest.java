@@ -2,12 +2,15 @@ package org.lossmeter.coordinator.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.TrialSettings;
@@ -127,6 +130,24 @@ class TrialQueueTest {
       recordResult(number, Verdict.INCONCLUSIVE, DEGRADED);
     }
 
+    assertThat(queue.listQueuedTrials()).isEmpty();
+  }
+
+  @Test
+  void aLedgerThatIsLostBeforeTheFaultUsesNoRerun() {
+    queue =
+        new TrialQueue(
+            CampaignPlanTest.loadPlan("{max_reruns: 0, faults: [pause], profiles: {a: {}}}"));
+    AttemptSummary beforeFault =
+        AttemptSummaries.createSummary(Verdict.INVALID, DEGRADED)
+            .withReasons(List.of(Reason.LEDGER_MAJORITY_LOST));
+
+    queue.recordResult(new AttemptKey(TRIAL_ID, 1, "id1"), beforeFault);
+    assertThat(queue.listQueuedTrials()).hasSize(1);
+
+    queue.recordResult(
+        new AttemptKey(TRIAL_ID, 2, "id2"),
+        beforeFault.withEvidence(DEGRADED.withFaultBegan(true)));
     assertThat(queue.listQueuedTrials()).isEmpty();
   }
 

@@ -43,16 +43,15 @@ class NightPlacementTest {
   @ParameterizedTest
   @ValueSource(ints = {15, 16, 17, 18, 19, 20})
   void startsAllFullTrialsCompactWithLedgerNodesOnThreeOtherMachines(int machineCount) {
+    int trialCount = Math.min(trials.size(), machineCount - 3);
     List<Placement> placements =
-        Placer.placeTrials(trials.iterator(), createMachines(machineCount));
+        Placer.placeTrials(trials.subList(0, trialCount).iterator(), createMachines(machineCount));
 
     List<Endpoint> trialAgents =
         placements.stream()
             .flatMap(placement -> placement.listAgents(role -> role != Role.LEDGER).stream())
             .toList();
-    assertThat(placements)
-        .hasSizeGreaterThanOrEqualTo(FULL_TRIAL_COUNT)
-        .hasSize(Math.min(trials.size(), machineCount - 3));
+    assertThat(placements).hasSizeGreaterThanOrEqualTo(FULL_TRIAL_COUNT).hasSize(trialCount);
     assertThat(trialAgents).hasSameSizeAs(placements).doesNotHaveDuplicates();
     assertThat(placements).allMatch(placement -> listLedgerAgents(placement).size() == 3);
     assertThat(

@@ -2,7 +2,9 @@ package org.lossmeter.coordinator.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
@@ -10,6 +12,7 @@ import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.coordinator.placement.SharedLedgerWarnings;
 import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.settings.SettingsLoader;
@@ -55,6 +58,24 @@ class ReservationsTest {
       reservations.recordHealth(placement, /* degraded= */ false);
     }
     assertThat(countAdmittedTrials()).isEqualTo(initialCount).isGreaterThan(4);
+  }
+
+  @Test
+  void warnsOfLedgerNodesOnOneMachineWithSeveralNames() {
+    Map.of("db1", "first", "10.0.0.1", "first", "db2", "second")
+        .forEach(
+            (host, machineId) ->
+                reservations.updateCapacity(
+                    new Endpoint(host, 1),
+                    new MachineInfo(32, TERABYTE, TERABYTE, "", 0, machineId, null)));
+    List<String> lines = new ArrayList<>();
+
+    new SharedLedgerWarnings(reservations::getMachineId, lines::add).checkPlacement(placeTrial());
+
+    assertThat(lines)
+        .singleElement()
+        .asString()
+        .contains("2 of a trial's 3 ledger nodes share the machine 10.0.0.1 = db1,");
   }
 
   private void reportFreeDisk(long freeDiskBytes) {

@@ -46,7 +46,7 @@ class PlacementModeTest {
   @Test
   void queuesCompactTrialRatherThanSpreadItOverTheRemainingCores() {
     assertThat(placeTrials(100, createTrial(), createMachines(16, 8, NETWORK)))
-        .hasSize(56)
+        .hasSize(79)
         .allMatch(placement -> placement.listDataPathAgents().size() == 1);
   }
 
@@ -55,7 +55,7 @@ class PlacementModeTest {
       strings = {
         "placement=spread",
         "fault.steps=[{action: external, target: primary}]",
-        "load.rate=400000",
+        "load.rate=600000",
         "load.duration=6000s"
       })
   void spreadsTrialOnRequestForExternalStepsOrIfItOutgrowsOneMachine(String setting) {

@@ -59,14 +59,19 @@ final class FleetSimulation {
       results.put(attempt.key, summary);
       releases.remove(attempt.key).run();
       queue.recordResult(attempt.key, summary);
-      admission.recordCompletion(attempt.start.trial(), attempt.start.placement(), summary);
+      admission.recordCompletion(
+          attempt.start.trial(),
+          attempt.start.placement(),
+          summary,
+          Duration.ofSeconds((long) nowSeconds));
     }
 
     void startTrials() {
-      List<CampaignTrial> trials =
-          admission.selectTrials(
-              queue.listQueuedTrials(), running.size(), Duration.ofSeconds((long) nowSeconds));
-      for (Start start : admission.placeTrials(trials, listMachines())) {
+      Duration elapsed = Duration.ofSeconds((long) nowSeconds);
+      List<CampaignTrial> queued = queue.listQueuedTrials();
+      List<CampaignTrial> trials = admission.selectTrials(queued, running.size(), elapsed);
+      for (Start start : admission.placeTrials(trials, queued, listMachines(), elapsed)) {
+        admission.recordStart(start, elapsed);
         String trialId = start.trial().id();
         int number = queue.getNextAttemptNumber(trialId);
         AttemptKey key = new AttemptKey(trialId, number, trialId + "-" + number);

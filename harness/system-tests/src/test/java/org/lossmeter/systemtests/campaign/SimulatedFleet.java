@@ -28,6 +28,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.Credentials;
+import org.lossmeter.control.MachineInfo;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.rpc.RpcServer;
 import org.lossmeter.settings.AttemptPlan;
@@ -204,8 +205,16 @@ final class SimulatedFleet implements AutoCloseable {
                               .startAttempt((long) arguments[0], (AttemptPlan) arguments[1])
                               .thenRun(
                                   () -> startControllerOnce((AttemptPlan) arguments[1], service));
+                      case "getMachine" ->
+                          service.getMachine().thenApply(SimulatedFleet::removeUsage);
                       default -> method.invoke(service, arguments);
                     });
+  }
+
+  /** The load of the test's machine says nothing about a simulated one. */
+  private static MachineInfo removeUsage(MachineInfo info) {
+    return new MachineInfo(
+        info.cores(), info.memoryBytes(), info.freeDiskBytes(), info.version(), info.generation());
   }
 
   private void startControllerOnce(AttemptPlan plan, AgentApi service) {

@@ -26,11 +26,11 @@ public final class BuiltinAdapter implements DatabaseAdapter {
   /** The client name of load connections, by which the final read ends them. */
   static final String LOAD_CLIENT_NAME = "lossmeter-load";
 
-  private static final long RESIDENT_BYTES = 256L << 20;
+  private static final long RESIDENT_BYTES = 144L << 20;
   private static final double IDLE_CORES = 0.05;
 
   /** The mean over one primary and two replicas. */
-  private static final double CORE_SECONDS_PER_WRITE = 7e-6;
+  private static final double CORE_SECONDS_PER_WRITE = 5.3e-6;
 
   @Override
   public String getType() {
