@@ -32,3 +32,36 @@ The times below are from a 32-core machine with other load.
 - `--threads=0.5C` makes Maven 3.8 fail on one core.
 - `wait` on a background pipeline that has ended ignores `pipefail`, so a failed build would have passed. The pipeline
   runs in a subshell.
+
+## A saturated disk, and 31 minutes
+
+The suite grew to 31 minutes on 32 idle cores, and failed once: a MySQL trial had a steady latency of 350 ms and too few acks.
+That trial ran on 4 cores beside twelve loops of `mysqld --initialize`, each of which writes 200 MB. One run each, on a machine with other load:
+
+| The trial's files | The loops | Median latency, ms | Commits/s of 400 |
+|---|---|--:|--:|
+| Disk | None | 9.4 | 382 |
+| Disk | On the disk, on 4 other cores | 260 | 136 |
+| tmpfs | None | 2.5 | 402 |
+| tmpfs | On the disk, on 4 other cores | 2.2 | 399 |
+| tmpfs | On the tmpfs, on the trial's cores | 8.6 | 380 |
+
+So the disk starved it, and cores hardly do. A first probe suggested the opposite: beside a single burst of twelve installations, the 99th
+percentile of an fsync was only 17 ms.
+
+A PostgreSQL case of `AdapterContractTest` had once lost 4 writes under load. That is a right count, and follows from the test's set-up. Half of its
+clients cancel after 5 s, and PostgreSQL acknowledges a cancelled wait for a replica. The lag lasts 2 s, so a commit must already have been
+stalled for 3 s. With `load.timeout=700ms` and no other load, the same trial lost 10 writes in that way. The test is unchanged.
+
+| Change | Effect |
+|---|---|
+| The extended tests' temporary files are on a tmpfs | See above. The default tests and those on PostgreSQL 15, with its power cuts, stay on the disk |
+| Five builds share the tests by tag and by three skip flags | The system tests waited 16 minutes for the tests of `adapter-mysql` and `simulation`, and now wait only for the compiler. One build is `mvn verify` itself |
+| The system tests' processes use the class data archive | They had inherited a class path that began with `target/test-classes`, for which the JVM refuses the dump. The gain here was not measured alone; [startup.md](startup.md) has 7 CPU-seconds a trial |
+
+Not built:
+
+- **A lock or budget for the disk.** It would serialize the MySQL tests, and cannot span several Maven builds.
+- **Shared initialized data directories.** An installation takes 2 CPU-seconds, and its script holds the attempt's password, so the product would need a path for tests alone.
+- **`/dev/shm`.** The adapters refuse a user's data directory under that path, and some tests name their temporary directory.
+- **`nice` as the only isolation.** With the kernel's autogroups it ranks only the processes of one session, and each trial has its own.
