@@ -30,6 +30,7 @@ import org.lossmeter.recording.cause.LossCause;
  * @param localConfigurationFile the argument of {@code --local-config}, as the user gave it
  * @param observedSetup null if the replication was not observed
  * @param promotionObstacles the failover tool's own reasons, if it promoted no node
+ * @param reducedRateRounds the rounds whose read and restore overran, and so reduced the rate
  */
 @RecordBuilder
 public record Diagnosis(
@@ -48,7 +49,9 @@ public record Diagnosis(
     @Nullable String localConfigurationFile,
     @Nullable ObservedSetup observedSetup,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> promotionObstacles)
+        List<String> promotionObstacles,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> reducedRateRounds)
     implements DiagnosisBuilder.With {
   /** The label of an attempt that holds {@code localConfigurationFile}. */
   public static final String LOCAL_CONFIGURATION_LABEL = "local_config";
@@ -56,7 +59,7 @@ public record Diagnosis(
   public static final Diagnosis NONE =
       new Diagnosis(
           List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(),
-          false, null, null, List.of());
+          false, null, null, List.of(), List.of());
 
   /**
    * Returns the timings and explanations of the rounds with {@code numbers}, which count from 1.
@@ -84,7 +87,8 @@ public record Diagnosis(
         localPrograms,
         localConfigurationFile,
         observedSetup,
-        promotionObstacles);
+        promotionObstacles,
+        reducedRateRounds.stream().filter(numbers::contains).toList());
   }
 
   /**

@@ -10,7 +10,7 @@ import org.lossmeter.settings.LoadSettings;
  * The changes of a running load's rate, oldest first. The settings' rate or stages apply before the
  * first change.
  *
- * @param burst the latest burst, which multiplies that rate
+ * @param burst the latest burst, which multiplies that rate. A factor below 1 reduces it
  */
 public record RateSchedule(List<Change> changes, @Nullable Burst burst) {
   public static final RateSchedule UNCHANGED = new RateSchedule(List.of(), null);
@@ -20,7 +20,7 @@ public record RateSchedule(List<Change> changes, @Nullable Burst burst) {
 
   /** {@code number} counts from 1, and {@code earlierSlots} are those that earlier bursts added. */
   public record Burst(
-      int number, double earlierSlots, long startMillis, long endMillis, int factor) {}
+      int number, double earlierSlots, long startMillis, long endMillis, double factor) {}
 
   public RateSchedule {
     changes = List.copyOf(changes);
@@ -41,7 +41,8 @@ public record RateSchedule(List<Change> changes, @Nullable Burst burst) {
   }
 
   /** Ends any burst that still lasts at {@code startMillis}. */
-  public RateSchedule withBurst(LoadSettings load, long startMillis, long endMillis, int factor) {
+  public RateSchedule withBurst(
+      LoadSettings load, long startMillis, long endMillis, double factor) {
     return new RateSchedule(
         changes,
         new Burst(

@@ -349,6 +349,16 @@ class DiagnosisTest {
   }
 
   @Test
+  void reportsAReducedRate() {
+    assertThat(TrialText.format(analyzeTrial())).doesNotContain("reduced rate");
+    events.add(createEvent(EventKinds.RATE_REDUCED, "", 20_000, "round", "1"));
+
+    assertThat(diagnoseTrial().reducedRateRounds()).containsExactly(1);
+    assertThat(TrialText.format(analyzeTrial()))
+        .containsPattern("In 1 round, .*\\s*reduced\\s+rate");
+  }
+
+  @Test
   void reportsLocalProgramsOnlyIfAnAgentRecordedThem() {
     assertThat(diagnoseTrial().localPrograms()).isFalse();
     events.add(createEvent(EventKinds.LOCAL_PROGRAMS, OLD, -1_000));

@@ -85,6 +85,9 @@ public final class EventKinds {
   /** A read after the first round returned every row, so it took longer. Details: read. */
   public static final String COMPLETE_READ = "complete_read";
 
+  /** The rate was reduced, because a round's read and restore overran. Details: round. */
+  public static final String RATE_REDUCED = "rate_reduced";
+
   /** The controller had waited {@code failover.deadline} for a round's cluster to settle. */
   public static final String DEADLINE_EXPIRED = "deadline_expired";
 

@@ -207,6 +207,7 @@ final class CampaignModel {
                   false,
                   null,
                   new ObservedSetup(replication, List.of(), List.of()),
+                  List.of(),
                   List.of()),
           List.of());
     }

@@ -104,6 +104,10 @@ public final class ProgressReporter {
         restoreExtended);
   }
 
+  public void recordRateReduction(int roundNumber) {
+    output.recordEvent(EventKinds.RATE_REDUCED, "", Map.of("round", Integer.toString(roundNumber)));
+  }
+
   public void recordCompleteRead(String node, String readName) {
     output.recordEvent(EventKinds.COMPLETE_READ, node, Map.of("read", readName));
   }

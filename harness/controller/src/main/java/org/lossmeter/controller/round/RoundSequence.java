@@ -1,10 +1,12 @@
 package org.lossmeter.controller.round;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +23,7 @@ import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.fault.PromotionTerms;
+import org.lossmeter.controller.load.RateReduction;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -43,6 +46,7 @@ public final class RoundSequence {
   private final RoundReader reader;
   private final RestoreLog restoreLog;
   private final SegmentPublisher segments;
+  private final RateReduction rateReduction;
   private final Round firstRound;
 
   /** The round after the finished ones; null until it starts. */
@@ -106,6 +110,7 @@ public final class RoundSequence {
             finishedRounds::size,
             this::describeRound);
     this.restoreLog = new RestoreLog(context);
+    this.rateReduction = new RateReduction(context);
     this.firstRound = createRound(1, setup.primary());
     restored = new ClusterRestore.Result(setup.primary(), 0, 0, /* loadInterrupted= */ false);
     for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
@@ -179,7 +184,9 @@ public final class RoundSequence {
    */
   public CompletableFuture<End> runRounds(
       RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
-    CompletableFuture<End> rounds = runRemainingRounds(schedule, originMillis, loadEnd);
+    CompletableFuture<End> rounds =
+        runRemainingRounds(schedule, originMillis, loadEnd)
+            .whenComplete((end, failure) -> rateReduction.restoreRate());
     // A predecessor may have decided a read without publishing it.
     publishInBackground();
     // The steps and roles after an intermediate read can decide whether it counts.
@@ -199,6 +206,9 @@ public final class RoundSequence {
   private CompletableFuture<End> runRemainingRounds(
       RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
     ClusterRestore.Result start = restored;
+    if (start == null) {
+      watchOverrun(finishedRounds.size(), schedule, originMillis);
+    }
     CompletableFuture<Optional<End>> stage =
         start == null
             ? segments.publishClosedRound().thenCompose(unused -> restoreCluster())
@@ -207,6 +217,12 @@ public final class RoundSequence {
         end ->
             end.map(CompletableFuture::completedFuture)
                 .orElseGet(() -> runRemainingRounds(schedule, originMillis, loadEnd)));
+  }
+
+  /** The read and restore of round {@code number} are planned to end at the next steady load. */
+  private void watchOverrun(int number, RoundSchedule schedule, long originMillis) {
+    Duration plannedEnd = schedule.computeOffset(number + 1).minus(schedule.computeSteadyTime());
+    rateReduction.watchOverrun(number, originMillis + plannedEnd.toMillis());
   }
 
   private CompletableFuture<Optional<End>> runRound(
@@ -227,6 +243,12 @@ public final class RoundSequence {
             ? LoadWindow.LENGTH_MILLIS
             : schedule.computeSteadyTime().toMillis();
     long earliestMillis = number == 1 ? 0 : start.millis() + steadyMillis;
+    OptionalLong fullRateMillis = rateReduction.restoreRate();
+    if (fullRateMillis.isPresent()) {
+      // The replicas' lag returns in the first of the two windows.
+      earliestMillis =
+          Math.max(earliestMillis, fullRateMillis.getAsLong() + 2 * LoadWindow.LENGTH_MILLIS);
+    }
     long dueMillis =
         Math.max(earliestMillis, originMillis + schedule.computeOffset(number).toMillis());
     return round
@@ -240,7 +262,12 @@ public final class RoundSequence {
               }
               return number == count
                   ? finishLastRound(round, report, loadEnd.get()).thenApply(Optional::of)
-                  : awaitSettled(round, report).thenCompose(this::readPrimary);
+                  : awaitSettled(round, report)
+                      .thenCompose(
+                          settled -> {
+                            watchOverrun(number, schedule, originMillis);
+                            return readPrimary(settled);
+                          });
             });
   }
 

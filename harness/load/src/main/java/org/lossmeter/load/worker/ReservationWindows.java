@@ -55,14 +55,20 @@ final class ReservationWindows {
     return changed;
   }
 
-  /** A burst does not exceed the peak rate's reservation, which would outlast that burst. */
+  /**
+   * A burst does not exceed the peak rate's reservation, which would outlast that burst. A reduced
+   * rate keeps the steady rate's, because it can end at any time.
+   */
   private long countWrites(RateSchedule schedule, long elapsedNanos) {
     if (load.isSaturating()) {
       return maxWriteCount;
     }
+    RateSchedule.Burst burst = schedule.burst();
+    RateSchedule rates =
+        burst != null && burst.factor() < 1 ? new RateSchedule(schedule.changes(), null) : schedule;
     double slots =
-        schedule.computeSlotsThrough(load, elapsedNanos + reservationNanos)
-            - schedule.computeSlotsThrough(load, elapsedNanos);
+        rates.computeSlotsThrough(load, elapsedNanos + reservationNanos)
+            - rates.computeSlotsThrough(load, elapsedNanos);
     return Math.min(maxWriteCount, Math.round(slots));
   }
 }

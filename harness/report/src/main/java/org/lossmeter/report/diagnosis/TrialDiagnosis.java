@@ -90,7 +90,13 @@ public final class TrialDiagnosis {
             .anyMatch(event -> event.kind().equals(EventKinds.LOCAL_PROGRAMS)),
         trial.labels().get(Diagnosis.LOCAL_CONFIGURATION_LABEL),
         trial.observations() == null ? null : ObservedSetup.of(trial.observations().servers()),
-        PromotionObstacles.listObstacles(recording.events(), result.reasons()));
+        PromotionObstacles.listObstacles(recording.events(), result.reasons()),
+        recording.events().stream()
+            .filter(event -> event.kind().equals(EventKinds.RATE_REDUCED))
+            .map(event -> Math.toIntExact(event.readNumber("round", 0)))
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   /** Returns null unless the round has a window of steady load. */

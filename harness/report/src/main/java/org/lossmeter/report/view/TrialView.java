@@ -99,8 +99,16 @@ public record TrialView(TrialResult result) {
     return namesRounds()
         ? counts.entrySet().stream()
             .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey().getLabel())
-            .collect(Collectors.joining(", ", "Rounds: ", "."))
-        : "";
+            .collect(Collectors.joining(", ", "Rounds: ", "." + describeReducedRate()))
+        : describeReducedRate().strip();
+  }
+
+  private String describeReducedRate() {
+    int roundCount = result.diagnosis().reducedRateRounds().size();
+    return roundCount == 0
+        ? ""
+        : " In %s, the read and restore overran and ended at a reduced rate."
+            .formatted(formatCount(roundCount, "round"));
   }
 
   private boolean namesRounds() {
