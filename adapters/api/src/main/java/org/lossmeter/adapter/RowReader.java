@@ -3,9 +3,11 @@ package org.lossmeter.adapter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.lossmeter.recording.AccountBalance;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RowSink;
 
 /**
@@ -64,6 +66,33 @@ public interface RowReader extends AutoCloseable {
    */
   default OptionalLong countOlderRows(String node, String cursor) throws IOException {
     return OptionalLong.empty();
+  }
+
+  /**
+   * Combines {@link #readNewRows} and {@link #countOlderRows}. An adapter whose {@link #takeCursor}
+   * reads the new rows overrides it, so as not to read them again.
+   *
+   * @param nextCursor a cursor that was just taken on {@code node}, or {@link #NO_CURSOR}
+   * @return empty if the caller must discard the rows and read everything
+   */
+  default Optional<SkippedRows> readRound(
+      String node,
+      String cursor,
+      String nextCursor,
+      Supplier<RowSink> stateSinks,
+      Supplier<RowSink> logSinks)
+      throws IOException {
+    if (!readNewRows(node, cursor, stateSinks, logSinks)) {
+      return Optional.empty();
+    }
+    try {
+      return countOlderRows(node, cursor).stream()
+          .mapToObj(count -> new SkippedRows(count, new IdentitySet()))
+          .findFirst();
+    } catch (IOException failure) {
+      // A count of a large table may time out where a streamed read does not.
+      return Optional.empty();
+    }
   }
 
   /**

@@ -48,10 +48,10 @@ public record RowScan(
     return new RowScan(valid, new IdentitySet(), List.of(), 0, valid.getCardinality());
   }
 
-  /** Returns this scan with {@code subset} of its valid rows, and all its anomalies. */
-  public RowScan withValid(IdentitySet subset) {
-    long omittedCount = valid.getCardinality() - subset.getCardinality();
-    return new RowScan(subset, duplicates, corruptRows, corruptRowCount, rowCount - omittedCount);
+  /** Returns this scan with {@code rows} as its valid rows, and all its anomalies. */
+  public RowScan withValid(IdentitySet rows) {
+    long omittedCount = valid.getCardinality() - rows.getCardinality();
+    return new RowScan(rows, duplicates, corruptRows, corruptRowCount, rowCount - omittedCount);
   }
 
   /**

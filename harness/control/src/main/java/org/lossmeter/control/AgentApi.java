@@ -203,7 +203,8 @@ public interface AgentApi {
    * Like {@link #exportRows}, while the load runs: waits for the primary's backlog, and skips the
    * rows from before {@code cursor} if that is valid on {@code primary}.
    */
-  CompletableFuture<String> exportNewRows(String attemptId, String primary, String cursor);
+  CompletableFuture<String> exportNewRows(
+      String attemptId, String primary, String cursor, String nextCursor);
 
   /**
    * Runs {@link org.lossmeter.adapter.NodeLauncher#restoreNode} for a local node. It may delete the

@@ -56,8 +56,9 @@ public final class AgentClient implements AutoCloseable {
   }
 
   /** Runs a round's read on the agent's machine and downloads its ranges. */
-  public CompletableFuture<FinalRows> readNewRows(String attemptId, String primary, String cursor) {
-    return downloadRows(attemptId, api.exportNewRows(attemptId, primary, cursor));
+  public CompletableFuture<FinalRows> readNewRows(
+      String attemptId, String primary, String cursor, String nextCursor) {
+    return downloadRows(attemptId, api.exportNewRows(attemptId, primary, cursor, nextCursor));
   }
 
   private CompletableFuture<FinalRows> downloadRows(

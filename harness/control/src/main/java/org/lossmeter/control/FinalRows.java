@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowCollector;
@@ -65,36 +67,26 @@ public record FinalRows(
    * or the older rows cannot be counted.
    */
   public static FinalRows scanNewRows(
-      RowReader reader, String attemptId, String node, String cursor) throws IOException {
+      RowReader reader, String attemptId, String node, String cursor, String nextCursor)
+      throws IOException {
     RowCollector state = new RowCollector(attemptId);
     RowCollector log = new RowCollector(attemptId);
-    if (!cursor.equals(RowReader.NO_CURSOR)
-        && reader.readNewRows(node, cursor, state::createSink, log::createSink)) {
-      // Without older rows in the state, the log may still hold some.
-      long skippedRowCount = countOlderRows(reader, node, cursor);
-      if (skippedRowCount > 0) {
-        return new FinalRows(
-            state.finish(),
-            log.finish(),
-            reader.isLogReadable(),
-            LogCoverage.PURGED,
-            skippedRowCount,
-            List.of());
-      }
+    Optional<SkippedRows> skipped =
+        cursor.equals(RowReader.NO_CURSOR)
+            ? Optional.empty()
+            : reader.readRound(node, cursor, nextCursor, state::createSink, log::createSink);
+    // Without older rows in the state, the log may still hold some.
+    if (skipped.isEmpty() || skipped.get().olderRowCount() <= 0) {
+      return scanNode(reader, attemptId, node);
     }
-    return scanNode(reader, attemptId, node);
-  }
-
-  /**
-   * Returns 0 if the count fails. A count of a large table may time out where a streamed read does
-   * not.
-   */
-  private static long countOlderRows(RowReader reader, String node, String cursor) {
-    try {
-      return reader.countOlderRows(node, cursor).orElse(0);
-    } catch (IOException failure) {
-      return 0;
-    }
+    RowScan returned = state.finish();
+    return new FinalRows(
+        returned.withValid(returned.valid().union(skipped.get().newRows())),
+        log.finish(),
+        reader.isLogReadable(),
+        LogCoverage.PURGED,
+        skipped.get().olderRowCount(),
+        List.of());
   }
 
   /** Returns {@code trial} with the coverage of this final read's log. */

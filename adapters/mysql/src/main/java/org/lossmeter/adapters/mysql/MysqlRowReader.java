@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -96,6 +98,28 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
     }
     createLogReader().readRows(node, start.logEnds().get(node), logSinks);
     return true;
+  }
+
+  @Override
+  public Optional<SkippedRows> readRound(
+      String node,
+      String cursor,
+      String nextCursor,
+      Supplier<RowSink> stateSinks,
+      Supplier<RowSink> logSinks)
+      throws IOException {
+    if (nextCursor.equals(NO_CURSOR)) {
+      return RowReader.super.readRound(node, cursor, nextCursor, stateSinks, logSinks);
+    }
+    BinlogCursor start = BinlogCursor.parseText(cursor);
+    Optional<SkippedRows> skipped =
+        createIndex()
+            .readRemainingRows(
+                node, start.rows(), BinlogCursor.parseText(nextCursor).rows(), stateSinks);
+    if (skipped.isPresent()) {
+      createLogReader().readRows(node, start.logEnds().get(node), logSinks);
+    }
+    return skipped;
   }
 
   @Override

@@ -3,7 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Set;
-import org.lossmeter.adapters.sql.IdentityIndex;
+import org.lossmeter.adapters.sql.IdentityCursor;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
@@ -80,8 +80,9 @@ record NodeControl(
 
   /** Returns the rows of the last {@link #storeRestoreEnd}. */
   static IdentitySet queryRestoredRows(SqlSession session) throws SQLException {
-    return IdentityIndex.parseCursor(
-        session.queryText("SELECT COALESCE((SELECT index_cursor FROM restored_rows), '')"));
+    return IdentityCursor.parseText(
+            session.queryText("SELECT COALESCE((SELECT index_cursor FROM restored_rows), '')"))
+        .rows();
   }
 
   /**

@@ -12,6 +12,7 @@ import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ApplicationSql;
+import org.lossmeter.adapters.sql.IdentityCursor;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -92,7 +93,7 @@ final class ReplicaRewind implements AutoCloseable {
         IdentitySet expected =
             hasWipeStep(request.node().plan().settings())
                 ? differences.intersect(
-                    scanLog(primary, cursor).union(IdentityIndex.parseCursor(cursor.rows())))
+                    scanLog(primary, cursor).union(IdentityCursor.parseText(cursor.rows()).rows()))
                 : differences;
         reportMissingRows(
             expected.subtract(reported),
@@ -172,7 +173,7 @@ final class ReplicaRewind implements AutoCloseable {
    */
   private IdentitySet listOlderRows(String cursor, IdentitySet logged) throws IOException {
     IdentitySet restored = pool.runQuery(node, TIMEOUT, NodeControl::queryRestoredRows);
-    IdentitySet older = IdentityIndex.parseCursor(cursor);
+    IdentitySet older = IdentityCursor.parseText(cursor).rows();
     if (index.isCursorValid(node, cursor) && index.isCursorValid(primary, cursor)) {
       return index.findRows(primary, restored.subtract(older)).valid();
     }
@@ -328,15 +329,17 @@ final class ReplicaRewind implements AutoCloseable {
     Optional<RowScan> earlier = index.scanRows(primary, cursor);
     awaitApplier(awaitCommits(primary));
     Optional<RowScan> own = index.scanRows(node, cursor);
-    awaitCommits(primary);
-    Optional<RowScan> later = index.scanRows(primary, cursor);
-    if (earlier.isEmpty() || own.isEmpty() || later.isEmpty()) {
+    if (earlier.isEmpty() || own.isEmpty()) {
       return Optional.empty();
     }
+    awaitCommits(primary);
+    IdentitySet unmatched = own.get().valid().subtract(earlier.get().valid());
+    RowScan later = index.findRows(primary, unmatched.union(own.get().duplicates()));
     IdentitySet missing = findMissingRows(earlier.get().valid().subtract(own.get().valid()));
-    IdentitySet extra = own.get().valid().subtract(later.get().valid());
     return Optional.of(
-        missing.union(extra).union(own.get().duplicates().subtract(later.get().duplicates())));
+        missing
+            .union(unmatched.subtract(later.valid()))
+            .union(own.get().duplicates().subtract(later.duplicates())));
   }
 
   /** Throws if the node applies none of its missing transactions within {@link #TIMEOUT}. */

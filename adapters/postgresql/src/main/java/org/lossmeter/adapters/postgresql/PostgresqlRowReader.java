@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -83,6 +85,19 @@ record PostgresqlRowReader(SqlConnector connector, String attemptId) implements 
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return createIndex().readRows(node, cursor, stateSinks);
+  }
+
+  @Override
+  public Optional<SkippedRows> readRound(
+      String node,
+      String cursor,
+      String nextCursor,
+      Supplier<RowSink> stateSinks,
+      Supplier<RowSink> logSinks)
+      throws IOException {
+    return nextCursor.equals(NO_CURSOR)
+        ? RowReader.super.readRound(node, cursor, nextCursor, stateSinks, logSinks)
+        : createIndex().readRemainingRows(node, cursor, nextCursor, stateSinks);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.IdentityCursor;
 import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -33,8 +34,9 @@ record RestoreCheck(RestoreRequest request, IdentityIndex index, SqlSessionPool 
                 request.node().plan().attemptId())
             .createIndex();
     try (SqlSessionPool pool = new SqlSessionPool(index.connector())) {
+      RestoreCheck check = new RestoreCheck(request, index, pool);
       long missingCount =
-          new RestoreCheck(request, index, pool).findMissingRows(request.cursor()).getCardinality();
+          check.isIntact() ? 0 : check.findMissingRows(request.cursor()).getCardinality();
       if (missingCount > 0) {
         request.reportObservation(
             RestoreObservation.Kind.MISSING_ROWS,
@@ -50,11 +52,29 @@ record RestoreCheck(RestoreRequest request, IdentityIndex index, SqlSessionPool 
     }
   }
 
+  /**
+   * Returns true if one pass over the node's new rows shows that {@link #findMissingRows} would
+   * find none. Without retries, such a row is in the cursor or precedes a row of its client on the
+   * node.
+   */
+  private boolean isIntact() throws IOException {
+    String node = request.node().name();
+    if (request.node().plan().settings().load().retries() > 0
+        || !index.isCursorValid(node, request.cursor())) {
+      return false;
+    }
+    IdentityCursor stored = IdentityCursor.parseText(index.takeCursor(node, request.cursor()));
+    return index.findRows(request.primary(), stored.findGaps()).valid().isEmpty()
+        && index.hasRows(node, stored);
+  }
+
   private IdentitySet findMissingRows(String cursor) throws IOException {
     String node = request.node().name();
     Optional<RowScan> nodeRows = index.scanRows(node, cursor);
     Optional<RowScan> primaryRows = index.scanRows(request.primary(), cursor);
-    if (nodeRows.isEmpty() || primaryRows.isEmpty() || !index.hasOlderRows(node, cursor)) {
+    if (nodeRows.isEmpty()
+        || primaryRows.isEmpty()
+        || !index.hasRows(node, IdentityCursor.parseText(cursor))) {
       return findMissingRows(RowReader.NO_CURSOR);
     }
     IdentitySet absent = primaryRows.get().valid().subtract(nodeRows.get().valid());
@@ -119,7 +139,7 @@ record RestoreCheck(RestoreRequest request, IdentityIndex index, SqlSessionPool 
     return index
         .findRows(
             request.primary(),
-            absent.intersect(IdentityIndex.parseCursor(request.cursor())),
+            absent.intersect(IdentityCursor.parseText(request.cursor()).rows()),
             clientId -> TRANSACTION_ID + " < " + oldestRunningId)
         .valid();
   }

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
@@ -28,22 +28,29 @@ import redis.clients.jedis.Response;
 final class RedisRowReader implements RowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int THREAD_COUNT = 4;
-  private static final int PIPELINE_DEPTH = 32;
 
-  /** With the thread count and the pipeline depth, this bounds the rows in memory. */
-  private static final int PAGE_BYTES = 64 << 10;
+  /** The most that the pages of one round trip can hold. */
+  private static final int BATCH_BYTES = 2 << 20;
+
+  /** Most lists are short, so a small first page lets one round trip read many of them. */
+  private static final int FIRST_PAGE_BYTES = 1 << 10;
+
+  private static final int PAGE_GROWTH_FACTOR = 4;
 
   /** The size of the replies that a server holds at once for a read. */
-  static final int MAX_BUFFERED_BYTES = THREAD_COUNT * PIPELINE_DEPTH * PAGE_BYTES;
+  static final int MAX_BUFFERED_BYTES = THREAD_COUNT * BATCH_BYTES;
 
   private final RedisConnector connector;
-  private final int pageRowCount;
+  private final int batchRowCount;
+  private final int firstPageRowCount;
 
-  private record Page(String key, long firstIndex) {}
+  private record Page(String key, long firstIndex, int rowCount) {}
 
   RedisRowReader(AdapterContext context) {
     connector = new RedisConnector(context);
-    pageRowCount = PAGE_BYTES / RedisAdapter.computeMaxValueBytes(context.plan().settings().load());
+    int valueBytes = RedisAdapter.computeMaxValueBytes(context.plan().settings().load());
+    batchRowCount = BATCH_BYTES / valueBytes;
+    firstPageRowCount = Math.max(1, FIRST_PAGE_BYTES / valueBytes);
   }
 
   @Override
@@ -62,10 +69,10 @@ final class RedisRowReader implements RowReader {
   }
 
   private void readLists(String node, Supplier<RowSink> sinks) throws IOException {
-    Queue<Page> pages = new ConcurrentLinkedQueue<>();
+    Deque<Page> pages = new ConcurrentLinkedDeque<>();
     connector
         .runQuery(node, TIMEOUT, connector::scanKeys)
-        .forEach(key -> pages.add(new Page(key, 0)));
+        .forEach(key -> pages.add(new Page(key, 0, firstPageRowCount)));
     ParallelReads.readPartitions(
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,
@@ -92,17 +99,16 @@ final class RedisRowReader implements RowReader {
   }
 
   /** Reads some of {@code pages} in one round trip, and queues the successor of each full page. */
-  private void readPages(Jedis jedis, Queue<Page> pages, RowSink sink) {
+  private void readPages(Jedis jedis, Deque<Page> pages, RowSink sink) {
     Map<Page, Response<List<byte[]>>> responses = new HashMap<>();
     try (Pipeline pipeline = jedis.pipelined()) {
-      for (Page page :
-          Stream.generate(pages::poll).limit(PIPELINE_DEPTH).filter(Objects::nonNull).toList()) {
+      for (Page page : pollBatch(pages)) {
         responses.put(
             page,
             pipeline.lrange(
                 page.key().getBytes(UTF_8),
                 page.firstIndex(),
-                page.firstIndex() + pageRowCount - 1));
+                page.firstIndex() + page.rowCount() - 1));
       }
     }
     responses.forEach(
@@ -110,9 +116,29 @@ final class RedisRowReader implements RowReader {
           byte[] key = page.key().substring(connector.getKeyPrefix().length()).getBytes(UTF_8);
           List<byte[]> values = response.get();
           values.forEach(value -> sink.acceptRow(key, 0, key.length, value, 0, value.length));
-          if (values.size() == pageRowCount) {
-            pages.add(new Page(page.key(), page.firstIndex() + pageRowCount));
+          if (values.size() == page.rowCount()) {
+            // A long list takes many round trips, so it goes first.
+            pages.addFirst(
+                new Page(
+                    page.key(),
+                    page.firstIndex() + page.rowCount(),
+                    Math.min(
+                        page.rowCount() * PAGE_GROWTH_FACTOR, batchRowCount / PAGE_GROWTH_FACTOR)));
           }
         });
+  }
+
+  private List<Page> pollBatch(Deque<Page> pages) {
+    List<Page> batch = new ArrayList<>();
+    int freeRowCount = batchRowCount;
+    for (Page page = pages.poll(); page != null; page = pages.poll()) {
+      if (page.rowCount() > freeRowCount) {
+        pages.addFirst(page);
+        break;
+      }
+      freeRowCount -= page.rowCount();
+      batch.add(page);
+    }
+    return batch;
   }
 }

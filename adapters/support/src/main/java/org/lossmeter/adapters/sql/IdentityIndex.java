@@ -2,20 +2,20 @@ package org.lossmeter.adapters.sql;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.RowSink;
@@ -24,10 +24,9 @@ import org.lossmeter.recording.RowSink;
  * Reads a probe table through an index on the first 12 bytes of each value: the client ID and the
  * sequence number.
  *
- * <p>A cursor holds the hash sum of the rows that a read skips, and the ranges of the stored
- * identities. A later write has a higher identity than its client's highest, whichever node stores
- * it and in whatever order. A node that lacks such a highest row, or has it twice, differs in older
- * rows too, so the cursor is not valid there.
+ * <p>A cursor is an {@link IdentityCursor}. A later write has a higher identity than its client's
+ * highest, whichever node stores it and in whatever order. A node that lacks such a highest row, or
+ * has it twice, differs in older rows too, so the cursor is not valid there.
  *
  * @param expression the indexed expression
  * @param hashExpression a 32-bit hash of a row's key and value that is the same on every node
@@ -40,87 +39,113 @@ public record IdentityIndex(
     String hashExpression,
     String literalPrefix) {
   private static final HexFormat HEX = HexFormat.of();
-  private static final int IDENTITY_BYTES = Integer.BYTES + Long.BYTES;
   private static final String END_OF_INDEX = formatIdentity(-1, -1);
   private static final int SUMS_PER_QUERY = 50;
 
   private record RowSums(long rowCount, long hashSum) {}
 
   /**
-   * See {@link org.lossmeter.adapter.RowReader#takeCursor}. Only a row with a valid checksum moves
-   * the cursor.
+   * See {@link RowReader#takeCursor}. It reads each row after {@code previousCursor} once. Only a
+   * row with a valid checksum moves the cursor.
    */
   public String takeCursor(String node, String previousCursor) throws IOException {
-    Optional<RowScan> newRows = scanRows(node, previousCursor);
-    if (newRows.isEmpty()) {
+    IdentityCursor previous = IdentityCursor.parseText(previousCursor);
+    IdentitySet highest = previous.selectHighest();
+    Map<Integer, Long> highestSequences =
+        highest
+            .streamRanges()
+            .collect(Collectors.toMap(IdentityRange::clientId, IdentityRange::lastSequence));
+    ProbeCodec codec = new ProbeCodec(attemptId);
+    RowCollector collector = new RowCollector(attemptId);
+    LongAdder hashSum = new LongAdder();
+    SqlStateReader.readTable(
+        connector,
+        node,
+        ProbeTable.forAttempt(attemptId),
+        formatGapConditions(previous.spanToHighest().subtract(highest)),
+        "," + hashExpression,
+        () -> {
+          RowSink sink = collector.createSink();
+          return row -> {
+            byte[] key = row.getBytes(1);
+            byte[] value = row.getBytes(2);
+            sink.acceptRow(key, 0, key.length, value, 0, value.length);
+            if (codec.isValid(key, 0, key.length, value, 0, value.length)
+                && ProbeCodec.readSequence(value, 0)
+                    > highestSequences.getOrDefault(ProbeCodec.readClientId(value, 0), -1L)) {
+              hashSum.add(row.getLong(3));
+            }
+          };
+        });
+    RowScan scan = collector.finish();
+    if (!hasEachOnce(scan, highest)) {
       return takeCursor(node, RowReader.NO_CURSOR);
     }
-    IdentitySet earlier = parseCursor(previousCursor);
-    IdentitySet stored = earlier.union(newRows.get().valid());
-    List<String> queries =
-        selectOlder(stored)
-            .subtract(selectOlder(earlier))
-            .streamRanges()
-            .map(range -> formatSums("+", formatCondition(range)))
-            .toList();
-    long hashSum = parseHashSum(previousCursor) + addSums(node, queries).hashSum();
-    return stored
-        .streamRanges()
-        .map(range -> range.clientId() + " " + range.firstSequence() + " " + range.lastSequence())
-        .collect(Collectors.joining("\n", hashSum + "\n", ""));
+    return new IdentityCursor(
+            previous.rows().union(scan.valid()), previous.hashSum() + hashSum.sum())
+        .formatText();
+  }
+
+  /**
+   * Reads the state for {@link RowReader#readRound}: the rows after {@code cursor} that {@code
+   * nextCursor} lacks. One scan then shows that all rows of {@code nextCursor} are unchanged.
+   */
+  public Optional<SkippedRows> readRemainingRows(
+      String node, String cursor, String nextCursor, Supplier<RowSink> sinks) throws IOException {
+    IdentityCursor previous = IdentityCursor.parseText(cursor);
+    IdentityCursor next = IdentityCursor.parseText(nextCursor);
+    IdentitySet skipped =
+        previous.spanToHighest().subtract(previous.selectHighest()).union(next.rows());
+    readWhere(node, formatGapConditions(skipped), sinks);
+    IdentitySet older = previous.selectOlder().intersect(next.rows());
+    try {
+      return hasRows(node, next)
+          ? Optional.of(new SkippedRows(older.getCardinality(), next.rows().subtract(older)))
+          : Optional.empty();
+    } catch (IOException failure) {
+      // The scan of a large table may time out where a streamed read does not.
+      return Optional.empty();
+    }
   }
 
   /** See {@link RowReader#countOlderRows}. Empty if the count hides a row whose bytes changed. */
   public OptionalLong countUnchangedRows(String node, String cursor) throws IOException {
-    RowSums sums = sumOlderRows(node, cursor);
+    IdentityCursor expected = IdentityCursor.parseText(cursor);
+    RowSums sums = sumRows(node, expected.rows());
     boolean hidesChange =
-        sums.rowCount() == selectOlder(parseCursor(cursor)).getCardinality()
-            && sums.hashSum() != parseHashSum(cursor);
-    return hidesChange ? OptionalLong.empty() : OptionalLong.of(sums.rowCount());
+        sums.rowCount() == expected.rows().getCardinality() && sums.hashSum() != expected.hashSum();
+    return hidesChange
+        ? OptionalLong.empty()
+        : OptionalLong.of(sums.rowCount() - expected.selectHighest().getCardinality());
   }
 
-  /** Returns whether {@code node} has, unchanged, the rows of {@code cursor} that a read skips. */
-  public boolean hasOlderRows(String node, String cursor) throws IOException {
-    long rowCount = selectOlder(parseCursor(cursor)).getCardinality();
-    return rowCount == 0 || countUnchangedRows(node, cursor).equals(OptionalLong.of(rowCount));
+  /** Returns whether {@code node} has each row of {@code cursor}, once and unchanged. */
+  public boolean hasRows(String node, IdentityCursor cursor) throws IOException {
+    return cursor.rows().isEmpty()
+        || sumRows(node, cursor.rows())
+            .equals(new RowSums(cursor.rows().getCardinality(), cursor.hashSum()));
   }
 
   /**
-   * Sums the table, and subtracts the rows outside the cursor's ranges: a sequential scan is faster
-   * than one through the index.
+   * Sums the table, and subtracts the rows outside {@code identities} in the same snapshot: a
+   * sequential scan is faster than one through the index.
    */
-  private RowSums sumOlderRows(String node, String cursor) throws IOException {
+  private RowSums sumRows(String node, IdentitySet identities) throws IOException {
+    List<String> gapSums =
+        formatGapConditions(identities).stream().map(gap -> formatSums("-", gap)).toList();
     List<String> queries = new ArrayList<>(List.of(formatSums("+", "")));
-    String start = formatIdentity(0, 0);
-    for (IdentityRange range : selectOlder(parseCursor(cursor)).streamRanges().toList()) {
-      String end = formatIdentity(range.clientId(), range.firstSequence());
-      queries.add(formatSums("-", formatCondition(start, end)));
-      start = formatIdentity(range.clientId(), range.lastSequence() + 1);
-    }
-    queries.add(formatSums("-", formatCondition(start, END_OF_INDEX)));
-    return addSums(node, queries);
-  }
-
-  private String formatSums(String sign, String condition) {
-    return "SELECT %1$sCOUNT(*), %1$sSUM(%2$s) FROM %3$s %4$s"
-        .formatted(sign, hashExpression, ProbeTable.forAttempt(attemptId).name(), condition);
-  }
-
-  /** Adds the results of {@code queries} in one snapshot. */
-  private RowSums addSums(String node, List<String> queries) throws IOException {
-    List<String> batches = new ArrayList<>();
-    for (int index = 0; index < queries.size(); index += SUMS_PER_QUERY) {
-      batches.add(
+    for (int index = 0; index < gapSums.size(); index += SUMS_PER_QUERY) {
+      queries.add(
           String.join(
               " UNION ALL ",
-              queries.subList(index, Math.min(queries.size(), index + SUMS_PER_QUERY))));
+              gapSums.subList(index, Math.min(gapSums.size(), index + SUMS_PER_QUERY))));
     }
     LongAdder rowCount = new LongAdder();
     LongAdder hashSum = new LongAdder();
     SqlStateReader.querySnapshot(
         connector,
         node,
-        batches,
+        queries,
         row -> {
           rowCount.add(row.getLong(1));
           hashSum.add(row.getLong(2));
@@ -128,23 +153,36 @@ public record IdentityIndex(
     return new RowSums(rowCount.sum(), hashSum.sum());
   }
 
+  private String formatSums(String sign, String condition) {
+    return "SELECT %1$sCOUNT(*), %1$sSUM(%2$s) FROM %3$s %4$s"
+        .formatted(sign, hashExpression, ProbeTable.forAttempt(attemptId).name(), condition);
+  }
+
+  /** Returns disjoint WHERE clauses that select every row outside {@code identities}. */
+  private List<String> formatGapConditions(IdentitySet identities) {
+    List<String> conditions = new ArrayList<>();
+    String start = formatIdentity(0, 0);
+    for (IdentityRange range : identities.streamRanges().toList()) {
+      conditions.add(
+          formatCondition(start, formatIdentity(range.clientId(), range.firstSequence())));
+      start = formatIdentity(range.clientId(), range.lastSequence() + 1);
+    }
+    conditions.add(formatCondition(start, END_OF_INDEX));
+    return conditions;
+  }
+
   /**
    * Reads each client's highest row in {@code cursor} and all later ones. Returns whether it is
    * valid on {@code node}, as the empty one always is.
    */
   public boolean readRows(String node, String cursor, Supplier<RowSink> sinks) throws IOException {
-    Map<String, AtomicInteger> matchCounts = new HashMap<>();
-    List<String> conditions = new ArrayList<>();
-    String start = formatIdentity(0, 0);
-    for (IdentityRange highest : selectHighest(parseCursor(cursor)).streamRanges().toList()) {
-      String identity = formatIdentity(highest.clientId(), highest.lastSequence());
-      conditions.add(formatCondition(start, formatIdentity(highest.clientId(), 0)));
-      matchCounts.put(identity, new AtomicInteger());
-      start = identity;
+    if (!isCursorValid(node, cursor)) {
+      return false;
     }
-    conditions.add(formatCondition(start, END_OF_INDEX));
-    readWhere(node, conditions, () -> countMatches(matchCounts, sinks.get()));
-    return matchCounts.values().stream().allMatch(count -> count.get() == 1);
+    IdentityCursor start = IdentityCursor.parseText(cursor);
+    readWhere(
+        node, formatGapConditions(start.spanToHighest().subtract(start.selectHighest())), sinks);
+    return true;
   }
 
   /** Checks the rows of {@link #readRows}; empty if {@code cursor} is not valid on {@code node}. */
@@ -157,9 +195,13 @@ public record IdentityIndex(
 
   /** Returns the result of {@link #readRows} without reading the later rows. */
   public boolean isCursorValid(String node, String cursor) throws IOException {
-    IdentitySet highest = selectHighest(parseCursor(cursor));
-    RowScan found = findRows(node, highest);
-    return found.valid().equals(highest) && found.duplicates().isEmpty();
+    IdentitySet highest = IdentityCursor.parseText(cursor).selectHighest();
+    return hasEachOnce(findRows(node, highest), highest);
+  }
+
+  private static boolean hasEachOnce(RowScan scan, IdentitySet identities) {
+    return identities.subtract(scan.valid()).isEmpty()
+        && identities.intersect(scan.duplicates()).isEmpty();
   }
 
   /** Checks the rows of {@code identities}. */
@@ -201,53 +243,7 @@ public record IdentityIndex(
         .formatted(expression, literalPrefix, start, end);
   }
 
-  /** Returns the identities that were stored when {@code cursor} was taken. */
-  public static IdentitySet parseCursor(String cursor) {
-    IdentitySet stored = new IdentitySet();
-    cursor
-        .lines()
-        .skip(1)
-        .map(line -> line.split(" ", -1))
-        .forEach(
-            fields ->
-                stored.add(
-                    Integer.parseInt(fields[0]),
-                    Long.parseLong(fields[1]),
-                    Long.parseLong(fields[2])));
-    return stored;
-  }
-
-  private static long parseHashSum(String cursor) {
-    return cursor.lines().findFirst().map(Long::parseLong).orElse(0L);
-  }
-
-  private static IdentitySet selectOlder(IdentitySet identities) {
-    return identities.subtract(selectHighest(identities));
-  }
-
-  private static IdentitySet selectHighest(IdentitySet identities) {
-    IdentitySet highest = new IdentitySet();
-    for (int clientId : identities.getClientIds()) {
-      long sequence = identities.getRanges(clientId).getMaximum();
-      highest.add(clientId, sequence, sequence);
-    }
-    return highest;
-  }
-
   private static String formatIdentity(int clientId, long sequence) {
     return HEX.toHexDigits(clientId) + HEX.toHexDigits(sequence);
-  }
-
-  private static RowSink countMatches(Map<String, AtomicInteger> matchCounts, RowSink sink) {
-    return (key, keyOffset, keyLength, value, valueOffset, valueLength) -> {
-      AtomicInteger count =
-          matchCounts.get(
-              HEX.formatHex(
-                  value, valueOffset, valueOffset + Math.min(valueLength, IDENTITY_BYTES)));
-      if (count != null) {
-        count.incrementAndGet();
-      }
-      sink.acceptRow(key, keyOffset, keyLength, value, valueOffset, valueLength);
-    };
   }
 }

@@ -13,7 +13,9 @@ import org.lossmeter.recording.RowSink;
 
 /** Streams the rows of a probe table over several connections at once. */
 public final class SqlStateReader {
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+  /** Also limits a scan that returns only a sum. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(150);
+
   static final int FETCH_ROW_COUNT = 1_000;
 
   interface RowConsumer {
@@ -35,37 +37,55 @@ public final class SqlStateReader {
       List<String> partitions,
       Supplier<RowSink> sinks)
       throws IOException {
-    String select =
-        "SELECT %s,%s FROM %s "
-            .formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN, table.name());
-
-    ParallelReads.readInGroups(
-        partitions.stream().map(partition -> select + partition).toList(),
-        queries -> {
+    readTable(
+        connector,
+        node,
+        table,
+        partitions,
+        "",
+        () -> {
           RowSink sink = sinks.get();
-          runQueries(
-              connector,
-              node,
-              queries,
-              row -> {
-                byte[] key = row.getBytes(1);
-                byte[] value = row.getBytes(2);
-                sink.acceptRow(key, 0, key.length, value, 0, value.length);
-              });
+          return row -> {
+            byte[] key = row.getBytes(1);
+            byte[] value = row.getBytes(2);
+            sink.acceptRow(key, 0, key.length, value, 0, value.length);
+          };
         });
   }
 
-  /** Runs {@code queries} on one snapshot. */
+  /** {@code furtherColumns} follows the key and the value in the select list. */
+  static void readTable(
+      SqlConnector connector,
+      String node,
+      ProbeTable table,
+      List<String> partitions,
+      String furtherColumns,
+      Supplier<RowConsumer> consumers)
+      throws IOException {
+    String select =
+        "SELECT %s,%s%s FROM %s "
+            .formatted(
+                ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN, furtherColumns, table.name());
+    ParallelReads.readInGroups(
+        partitions.stream().map(partition -> select + partition).toList(),
+        queries -> runQueries(connector, node, queries, consumers.get()));
+  }
+
+  /**
+   * Runs {@code queries} on one snapshot. Their results are not streamed, which lets PostgreSQL
+   * scan in parallel.
+   */
   static void querySnapshot(
       SqlConnector connector, String node, List<String> queries, RowConsumer consumer)
       throws IOException {
-    runQueries(connector, node, Connection.TRANSACTION_REPEATABLE_READ, queries, consumer);
+    runQueries(connector, node, Connection.TRANSACTION_REPEATABLE_READ, 0, queries, consumer);
   }
 
   static void runQueries(
       SqlConnector connector, String node, List<String> queries, RowConsumer consumer)
       throws IOException {
-    runQueries(connector, node, Connection.TRANSACTION_READ_COMMITTED, queries, consumer);
+    runQueries(
+        connector, node, Connection.TRANSACTION_READ_COMMITTED, FETCH_ROW_COUNT, queries, consumer);
   }
 
   /** Opens a connection whose statements can stream their results. */
@@ -88,12 +108,13 @@ public final class SqlStateReader {
       SqlConnector connector,
       String node,
       int isolationLevel,
+      int fetchRowCount,
       List<String> queries,
       RowConsumer consumer)
       throws IOException {
     try (Connection connection = openReadConnection(connector, node, isolationLevel);
         Statement statement = connection.createStatement()) {
-      statement.setFetchSize(FETCH_ROW_COUNT);
+      statement.setFetchSize(fetchRowCount);
       for (String sql : queries) {
         ResultSet rows = statement.executeQuery(sql);
         while (rows.next()) {

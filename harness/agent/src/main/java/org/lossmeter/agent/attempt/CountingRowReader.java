@@ -2,11 +2,13 @@ package org.lossmeter.agent.attempt;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowBatch;
 import org.lossmeter.recording.RowSink;
@@ -33,6 +35,17 @@ record CountingRowReader(RowReader reader, LongAdder deliveryCount) implements R
       String node, String cursor, Supplier<RowSink> stateSinks, Supplier<RowSink> logSinks)
       throws IOException {
     return reader.readNewRows(node, cursor, wrapSinks(stateSinks), wrapSinks(logSinks));
+  }
+
+  @Override
+  public Optional<SkippedRows> readRound(
+      String node,
+      String cursor,
+      String nextCursor,
+      Supplier<RowSink> stateSinks,
+      Supplier<RowSink> logSinks)
+      throws IOException {
+    return reader.readRound(node, cursor, nextCursor, wrapSinks(stateSinks), wrapSinks(logSinks));
   }
 
   @Override

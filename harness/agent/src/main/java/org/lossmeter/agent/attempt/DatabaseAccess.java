@@ -90,7 +90,8 @@ public record DatabaseAccess(
     }
   }
 
-  public FinalRows scanNewRows(String primary, String cursor) throws IOException {
+  public FinalRows scanNewRows(String primary, String cursor, String nextCursor)
+      throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
       reader.awaitBacklog(primary, BACKLOG_TIMEOUT);
       return addApplicationRows(
@@ -99,7 +100,8 @@ public record DatabaseAccess(
               new CountingRowReader(reader, deliveryCount),
               context.plan().attemptId(),
               primary,
-              cursor));
+              cursor,
+              nextCursor));
     }
   }
 

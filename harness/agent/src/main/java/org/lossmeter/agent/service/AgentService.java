@@ -445,11 +445,15 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<String> exportNewRows(String attemptId, String primary, String cursor) {
+  public CompletableFuture<String> exportNewRows(
+      String attemptId, String primary, String cursor, String nextCursor) {
     return callAsync(
         () ->
             getFiles(attemptId)
-                .storeRows(getDeployment(attemptId).getDatabase().scanNewRows(primary, cursor)));
+                .storeRows(
+                    getDeployment(attemptId)
+                        .getDatabase()
+                        .scanNewRows(primary, cursor, nextCursor)));
   }
 
   @Override

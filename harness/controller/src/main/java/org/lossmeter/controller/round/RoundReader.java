@@ -32,6 +32,9 @@ import org.lossmeter.rules.trial.VerifiedRows;
 final class RoundReader {
   private static final Duration CURSOR_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A cursor may need every row, so its timeout grows by this fraction of the load so far. */
+  private static final int LOAD_TIME_DIVISOR = 5;
+
   private final TrialContext context;
   private final RecordingPort recording;
   private final RoundChecks checks;
@@ -149,7 +152,7 @@ final class RoundReader {
     // it.
     lastReadIndex = Math.max(lastReadIndex + 1, Math.toIntExact(context.clock().getMillis()));
     String name = Marker.formatReadName(checks.countFinishedRounds() + 1, lastReadIndex);
-    ReadRequest request = new ReadRequest(node, cursor, name);
+    ReadRequest request = new ReadRequest(node, cursor, nextCursor, name);
     String since = checks.findPreviousRead().map(RoundRead::getName).orElse(null);
     return context
         .workers()
@@ -176,7 +179,8 @@ final class RoundReader {
   private CompletableFuture<NewRows> completeRead(
       String node, String name, VerifiedRows verified, NewRows read) {
     return verified.needsCompleteRead(read.rows(), read.skippedRowCount())
-        ? recording.readNewRows(new ReadRequest(node, RowReader.NO_CURSOR, name))
+        ? recording.readNewRows(
+            new ReadRequest(node, RowReader.NO_CURSOR, RowReader.NO_CURSOR, name))
         : CompletableFuture.completedFuture(read);
   }
 
@@ -208,7 +212,9 @@ final class RoundReader {
     String knownCursor = cursorStale ? RowReader.NO_CURSOR : cursor;
     return context
         .timers()
-        .awaitReply(context.agents().getHost(node).takeCursor(node, knownCursor), CURSOR_TIMEOUT)
+        .awaitReply(
+            context.agents().getHost(node).takeCursor(node, knownCursor),
+            CURSOR_TIMEOUT.plusMillis(context.clock().getMillis() / LOAD_TIME_DIVISOR))
         .exceptionally(failure -> RowReader.NO_CURSOR);
   }
 }

@@ -117,7 +117,7 @@ final class StoredRecording implements RecordingPort {
   public CompletableFuture<NewRows> readNewRows(ReadRequest request) {
     return agents
         .apply(selectReadAgent(request.node()))
-        .readNewRows(plan.attemptId(), request.node(), request.cursor())
+        .readNewRows(plan.attemptId(), request.node(), request.cursor(), request.nextCursor())
         .thenApply(
             rows -> new NewRows(new ReadRows(rows.state(), rows.log()), rows.skippedRowCount()));
   }

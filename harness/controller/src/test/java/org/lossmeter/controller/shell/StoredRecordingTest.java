@@ -130,7 +130,8 @@ class StoredRecordingTest {
             directory.resolve("staging"));
 
     assertThatThrownBy(() -> recording.readRows("database-2")).hasMessage(expectedHost);
-    assertThatThrownBy(() -> recording.readNewRows(new ReadRequest("database-2", "", "round-1")))
+    assertThatThrownBy(
+            () -> recording.readNewRows(new ReadRequest("database-2", "", "", "round-1")))
         .hasMessage(expectedHost);
   }
 
