@@ -213,7 +213,6 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
     if (!blocking.isPossible()) {
       return;
     }
-    blocking.refuseSlowLinks(context.plan().settings().fault().steps());
     pool.closeIdleConnections();
     MysqlConnector connector = MysqlConnector.forReads(context);
     AbortiveSocket socket = new AbortiveSocket(STATUS_TIMEOUT);

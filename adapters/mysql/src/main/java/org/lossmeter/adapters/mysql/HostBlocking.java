@@ -2,12 +2,10 @@ package org.lossmeter.adapters.mysql;
 
 import java.math.BigInteger;
 import java.sql.SQLException;
-import java.util.List;
 import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
-import org.lossmeter.common.fact.ActionProperties.Impact;
-import org.lossmeter.settings.FaultStep;
 
 /**
  * Decides whether the handshakes that a paused node leaves unanswered could get lossmeter's host
@@ -23,6 +21,16 @@ record HostBlocking(String node, ServerVariables variables, String peer) {
   static String queryPeer(SqlSession session) throws SQLException {
     return session.queryText(
         "SELECT host FROM information_schema.processlist WHERE id = CONNECTION_ID()");
+  }
+
+  /** Returns {@link #isPossible} for the server of {@code session}. */
+  static boolean queryPossible(SqlSession session) throws SQLException {
+    SqlRow row =
+        session.queryRow(
+            "SELECT IF(@@skip_name_resolve, 'ON', 'OFF') AS skip_name_resolve,"
+                + " @@host_cache_size AS host_cache_size, @@max_connect_errors AS max_connect_errors");
+    return new HostBlocking("", ServerVariables.normalizeNames(row.values()), queryPeer(session))
+        .isPossible();
   }
 
   /** The server counts errors only in its host cache, which omits the loopback address. */
@@ -41,27 +49,9 @@ record HostBlocking(String node, ServerVariables variables, String peer) {
    */
   void refuseProxy(int localPort) throws PermanentSetupException {
     if (isPossible() && !peer.endsWith(":" + localPort)) {
-      throw createRefusal("is reached through a proxy, so a pause of that node");
+      throw new PermanentSetupException(
+          "%s has max_connect_errors=%s and is reached through a proxy, so a pause of that node could block this host; set max_connect_errors to at least %s, or host_cache_size to 0"
+              .formatted(node, variables.getText("max_connect_errors"), MIN_SAFE_ERROR_LIMIT));
     }
-  }
-
-  /**
-   * Throws if the host can be blocked and a step slows the clients' links. A running server has the
-   * address of each handshake that then times out, so a reset does not keep it from counting.
-   */
-  void refuseSlowLinks(List<FaultStep> steps) throws PermanentSetupException {
-    for (FaultStep step : steps) {
-      if (isPossible() && step.affectsLinks() && step.hasImpact(Impact.SLOWDOWN)) {
-        throw createRefusal(
-            "counts handshakes that time out, so %s on the clients' links"
-                .formatted(step.action().getLabel()));
-      }
-    }
-  }
-
-  private PermanentSetupException createRefusal(String cause) {
-    return new PermanentSetupException(
-        "%s has max_connect_errors=%s and %s could block this host; set max_connect_errors to at least %s, or host_cache_size to 0"
-            .formatted(node, variables.getText("max_connect_errors"), cause, MIN_SAFE_ERROR_LIMIT));
   }
 }

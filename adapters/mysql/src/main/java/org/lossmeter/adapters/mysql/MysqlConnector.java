@@ -158,22 +158,23 @@ final class MysqlConnector implements SqlConnector {
       return openUnlimitedConnection(node, timeout);
     }
     Endpoint address = plan.getProcess(node).address();
-    HandshakeLimiter limiter = LIMITERS.computeIfAbsent(address, unused -> new HandshakeLimiter());
-    limiter.startHandshake(
-        Math.max(2, MAX_UNANSWERED_HANDSHAKES / (plan.settings().load().workers() + 1)),
-        timeout,
-        () -> connectDriver(node, address, HandshakeLimiter.PROBE_TIMEOUT));
+    HandshakeLimiter limiter =
+        LIMITERS.computeIfAbsent(
+            address, unused -> new HandshakeLimiter(HostBlocking::queryPossible));
     // The relay hides why a connection failed, so it is bypassed unless it applies link faults.
     Endpoint route =
         plan.settings().fault().steps().stream().anyMatch(FaultStep::affectsLinks)
             ? endpoints.apply(node)
             : address;
-    Connection connection =
-        sessionSql.equals(ADMIN_SESSION_SQL)
-            ? new AbortiveSocket(timeout).openConnection(() -> connectDriver(node, route, timeout))
-            : openUnlimitedConnection(node, timeout);
-    limiter.resetCount();
-    return connection;
+    return limiter.openConnection(
+        Math.max(2, MAX_UNANSWERED_HANDSHAKES / (plan.settings().load().workers() + 1)),
+        timeout,
+        () -> connectDriver(node, address, HandshakeLimiter.PROBE_TIMEOUT),
+        () ->
+            sessionSql.equals(ADMIN_SESSION_SQL)
+                ? new AbortiveSocket(timeout)
+                    .openConnection(() -> connectDriver(node, route, timeout))
+                : openUnlimitedConnection(node, timeout));
   }
 
   private Connection connectDriver(String node, Endpoint address, Duration timeout)

@@ -14,6 +14,7 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.adapters.sql.WireFormat;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.TrialSettings;
@@ -233,5 +234,10 @@ record MysqlDialect(
   @Override
   public String queryServerIdentity(SqlSession session) throws SQLException {
     return session.queryText("SELECT " + SERVER_IDENTITY);
+  }
+
+  @Override
+  public WireFormat getWireFormat() {
+    return new MysqlWireFormat();
   }
 }

@@ -3,14 +3,10 @@ package org.lossmeter.adapters.mysql;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.settings.FaultStep;
-import org.lossmeter.settings.SettingsLoader;
 
 class HostBlockingTest {
   private static final int LOCAL_PORT = 40_000;
@@ -38,31 +34,5 @@ class HostBlockingTest {
     HostBlocking blocking = new HostBlocking("node", DEFAULTS.withValue(name, value), peer);
 
     assertThatCode(() -> blocking.refuseProxy(LOCAL_PORT)).doesNotThrowAnyException();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"link-delay, delay: 12s", "link-limit, bandwidth: 10", "link-loss, share: 60%"})
-  void slowLinkIsRefusedOnlyIfTheHostCanBeBlocked(String action) {
-    HostBlocking defaults = new HostBlocking("node", DEFAULTS, "client.example:40000");
-    HostBlocking uncached =
-        new HostBlocking("node", DEFAULTS.withValue("host_cache_size", "0"), defaults.peer());
-
-    assertThatThrownBy(() -> defaults.refuseSlowLinks(loadSteps(action)))
-        .hasMessageContainingAll(action.substring(0, action.indexOf(',')), "host_cache_size to 0");
-    assertThatCode(() -> uncached.refuseSlowLinks(loadSteps(action))).doesNotThrowAnyException();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"link-stall", "link-reset"})
-  void linkOutageIsAcceptedUnderTheDefaults(String action) {
-    HostBlocking blocking = new HostBlocking("node", DEFAULTS, "client.example:40000");
-
-    assertThatCode(() -> blocking.refuseSlowLinks(loadSteps(action))).doesNotThrowAnyException();
-  }
-
-  private static List<FaultStep> loadSteps(String action) {
-    String steps = "fault.steps={target: primary, peers: clients, action: " + action + "}";
-    return SettingsLoader.load(null, List.of(steps), 2).fault().steps();
   }
 }

@@ -85,7 +85,7 @@ class MysqlConnectorTest {
           "jdbc:mariadb://127.0.0.1:%s/?connectTimeout=200&socketFactory=%s"
               .formatted(pausedNode.getLocalPort(), ProvidedSocketFactory.class.getName());
       SqlDialect.ConnectionSource probe = () -> DriverManager.getConnection(url);
-      HandshakeLimiter limiter = new HandshakeLimiter();
+      HandshakeLimiter limiter = new HandshakeLimiter(session -> true);
       limiter.startHandshake(1, Duration.ofSeconds(1), probe);
 
       assertThatThrownBy(() -> limiter.startHandshake(1, Duration.ofSeconds(1), probe))

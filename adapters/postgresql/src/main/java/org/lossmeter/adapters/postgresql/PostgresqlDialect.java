@@ -12,6 +12,7 @@ import org.lossmeter.adapters.sql.SqlDialect;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.TermRecord;
+import org.lossmeter.adapters.sql.WireFormat;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AckPoint;
@@ -288,5 +289,10 @@ final class PostgresqlDialect implements SqlDialect {
   @Override
   public String getIdentityClause() {
     return " RETURNING " + SERVER_IDENTITY;
+  }
+
+  @Override
+  public WireFormat getWireFormat() {
+    return new PostgresqlWireFormat();
   }
 }

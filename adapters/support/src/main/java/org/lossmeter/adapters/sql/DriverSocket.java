@@ -16,11 +16,15 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.net.SocketImpl;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.network.ReplyDelivery;
 
@@ -35,6 +39,15 @@ final class DriverSocket extends SocketImpl {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Map<Integer, Object> options = new ConcurrentHashMap<>();
   private volatile @Nullable Channel channel;
+  private volatile Runnable inputListener = () -> {};
+
+  /**
+   * The bytes of the driver's latest write. Confined to the driver's thread, as is the next field.
+   */
+  private byte[] lastRequest = new byte[0];
+
+  /** What was sent in the driver's stead, and what it has not yet written itself. */
+  private ByteBuffer sentRequest = ByteBuffer.allocate(0);
 
   DriverSocket(BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> dialer) {
     this.dialer = dialer;
@@ -59,6 +72,48 @@ final class DriverSocket extends SocketImpl {
 
   boolean isStalled() {
     return delivery.isStalled();
+  }
+
+  /** Returns whether the driver's latest write consisted of {@code request}. */
+  boolean wasLastRequest(byte[] request) {
+    return Arrays.equals(lastRequest, request);
+  }
+
+  /** Discards the driver's next bytes, which must be the {@code request} that was already sent. */
+  void skipRequest(byte[] request) {
+    sentRequest = ByteBuffer.wrap(request);
+  }
+
+  /** Sends {@code bytes}, unless the channel has closed. The caller must not change them. */
+  void sendBytes(byte[] bytes) {
+    Channel connected = Objects.requireNonNull(channel);
+    if (connected.isOpen()) {
+      connected.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+    }
+  }
+
+  /** {@code listener} runs on the event loop after each input, and at its end. */
+  void setInputListener(Runnable listener) {
+    inputListener = listener;
+  }
+
+  boolean hasInputEnded() {
+    return ended.isDone();
+  }
+
+  /** See {@link ReplyStream#skipIf}. */
+  boolean skipInputIf(Predicate<ByteBuf> condition) {
+    return replies.skipIf(condition);
+  }
+
+  /** Runs {@code task} on the event loop. Returns false if that has shut down. */
+  boolean runOnLoop(Runnable task) {
+    try {
+      Objects.requireNonNull(channel).eventLoop().execute(task);
+      return true;
+    } catch (RejectedExecutionException shutDown) {
+      return false;
+    }
   }
 
   /** Starts to close the channel. The driver can still read every byte that had arrived. */
@@ -113,6 +168,7 @@ final class DriverSocket extends SocketImpl {
   private void endInput() {
     replies.endStream();
     ended.complete(null);
+    inputListener.run();
   }
 
   @Override
@@ -123,7 +179,6 @@ final class DriverSocket extends SocketImpl {
   /** A write never fails, so that the driver goes on to read a reply that preceded a reset. */
   @Override
   protected OutputStream getOutputStream() {
-    Channel connected = Objects.requireNonNull(channel);
     return new OutputStream() {
       @Override
       public void write(int value) {
@@ -132,8 +187,16 @@ final class DriverSocket extends SocketImpl {
 
       @Override
       public void write(byte[] bytes, int offset, int length) {
-        if (connected.isOpen()) {
-          connected.writeAndFlush(Unpooled.copiedBuffer(bytes, offset, length));
+        lastRequest = Arrays.copyOfRange(bytes, offset, offset + length);
+        if (!sentRequest.hasRemaining()) {
+          sendBytes(lastRequest);
+          return;
+        }
+        for (byte value : lastRequest) {
+          if (!sentRequest.hasRemaining() || sentRequest.get() != value) {
+            throw new IllegalStateException(
+                "the driver's request differs from the one that was sent");
+          }
         }
       }
     };
@@ -192,6 +255,7 @@ final class DriverSocket extends SocketImpl {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
       replies.appendBytes(bytes);
+      inputListener.run();
     }
 
     @Override

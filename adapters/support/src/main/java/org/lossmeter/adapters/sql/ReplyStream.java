@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Passes the bytes of a channel to a blocking reader, which gets all of them before the end of the
@@ -20,6 +21,15 @@ final class ReplyStream extends InputStream {
   synchronized void appendBytes(ByteBuf bytes) {
     buffer.discardSomeReadBytes().writeBytes(bytes);
     notifyAll();
+  }
+
+  /** Discards the unread bytes and returns true if {@code condition} holds for them. */
+  synchronized boolean skipIf(Predicate<ByteBuf> condition) {
+    boolean matches = condition.test(buffer);
+    if (matches) {
+      buffer.clear();
+    }
+    return matches;
   }
 
   synchronized void endStream() {

@@ -114,4 +114,9 @@ public interface SqlDialect {
 
   /** Returns whether the server's last reply said that a transaction is open. Sends nothing. */
   boolean isInTransaction(Connection connection) throws SQLException;
+
+  /** Returns null if every commit must go through the driver. */
+  default @Nullable WireFormat getWireFormat() {
+    return null;
+  }
 }

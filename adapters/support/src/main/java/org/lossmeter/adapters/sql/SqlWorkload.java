@@ -134,12 +134,7 @@ public final class SqlWorkload {
    * that a retry meets its idempotency key before it has any other effect.
    */
   List<Step> listSteps(List<WriteQueue.Write> writes) {
-    StringJoiner rows = new StringJoiner(",", insertPrefix, "");
-    for (WriteQueue.Write write : writes) {
-      rows.add(
-          "(" + literalPrefix + write.keyHex() + "'," + literalPrefix + write.valueHex() + "')");
-    }
-    Step insert = new Step(rows.toString(), writes.size(), true);
+    Step insert = new Step(formatInsert(writes), writes.size(), true);
     if (!usesTransactions()) {
       return List.of(insert);
     }
@@ -169,6 +164,15 @@ public final class SqlWorkload {
     return steps;
   }
 
+  String formatInsert(List<WriteQueue.Write> writes) {
+    StringJoiner rows = new StringJoiner(",", insertPrefix, "");
+    for (WriteQueue.Write write : writes) {
+      rows.add(
+          "(" + literalPrefix + write.keyHex() + "'," + literalPrefix + write.valueHex() + "')");
+    }
+    return rows.toString();
+  }
+
   private void confirmSameTransaction(SqlSession session) throws SQLException, IOException {
     try {
       session.executeStatement(RELEASE_SAVEPOINT);
@@ -187,7 +191,7 @@ public final class SqlWorkload {
     return STATEMENT_ERROR.matcher(String.valueOf(error.getSQLState())).matches();
   }
 
-  private boolean usesTransactions() {
+  boolean usesTransactions() {
     return workload.hasDerivedState() || load.sql() != null;
   }
 

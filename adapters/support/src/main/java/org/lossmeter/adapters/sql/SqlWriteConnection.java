@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One load connection. The event loop queues writes, and the connection's thread commits them in
  * order, up to {@code load.writes_per_commit} at a time. Any outcome but an ack ends the
- * connection, so it sends no statement twice.
+ * connection, so it sends no statement twice. Where it can, the thread delegates to {@link
+ * DirectCommits}.
  */
 final class SqlWriteConnection implements WriteConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlWriteConnection.class);
@@ -52,6 +53,9 @@ final class SqlWriteConnection implements WriteConnection {
 
   /** Whether no further statement may start. Guarded by {@code this}. */
   private boolean ending;
+
+  /** Null while the connection's thread sends the commits. Guarded by {@code this}. */
+  private @Nullable DirectCommits directCommits;
 
   /** Whether the latest ack was a duplicate key. Confined to the connection's thread. */
   private boolean duplicateKey;
@@ -90,7 +94,11 @@ final class SqlWriteConnection implements WriteConnection {
 
   @Override
   public synchronized void flush() {
-    notifyAll();
+    if (directCommits == null) {
+      notifyAll();
+    } else {
+      directCommits.flushWrites();
+    }
   }
 
   @Override
@@ -142,6 +150,9 @@ final class SqlWriteConnection implements WriteConnection {
     boolean wasSending = !ending;
     ending = true;
     notifyAll();
+    if (directCommits != null) {
+      directCommits.stopCommits();
+    }
     return wasSending;
   }
 
@@ -201,11 +212,18 @@ final class SqlWriteConnection implements WriteConnection {
       socket.endHandshake();
       loop.execute(() -> connected.complete(this));
 
-      for (List<WriteQueue.Write> writes = awaitWrites();
-          !writes.isEmpty();
-          writes = awaitWrites()) {
+      WireFormat format =
+          workload.usesTransactions() || NodeResolver.isNeeded(settings)
+              ? null
+              : dialect.getWireFormat();
+      List<WriteQueue.Write> writes = awaitWrites();
+      while (!writes.isEmpty()) {
         tracker.confirmNode();
         commitWrites(statement, writes, socket, tracker);
+        writes = format == null ? List.of() : commitDirectly(socket, format, writes);
+        if (writes.isEmpty()) {
+          writes = awaitWrites();
+        }
       }
     } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
       LOGGER.debug("The load connection to {} ended", node, e);
@@ -232,11 +250,47 @@ final class SqlWriteConnection implements WriteConnection {
     }
   }
 
+  /**
+   * Sends commits without the driver, if its request for {@code previousWrites} shows that no layer
+   * such as TLS changes the bytes. Returns the writes whose reply the driver must read, if any.
+   */
+  private List<WriteQueue.Write> commitDirectly(
+      DriverSocket socket, WireFormat format, List<WriteQueue.Write> previousWrites) {
+    if (!socket.wasLastRequest(format.encodeStatement(workload.formatInsert(previousWrites)))) {
+      return List.of();
+    }
+    DirectCommits commits =
+        new DirectCommits(
+            socket,
+            format,
+            workload,
+            this::pollWrites,
+            rowCount -> reportOutcome(Outcome.ACKNOWLEDGED, rowCount, listener::onCommit));
+    synchronized (this) {
+      if (ending) {
+        return List.of();
+      }
+      directCommits = commits;
+    }
+    List<WriteQueue.Write> sentWrites = commits.runCommits();
+    synchronized (this) {
+      directCommits = null;
+    }
+    if (!sentWrites.isEmpty()) {
+      socket.skipRequest(format.encodeStatement(workload.formatInsert(sentWrites)));
+    }
+    return sentWrites;
+  }
+
   /** Returns no write once sending has stopped. */
   private synchronized List<WriteQueue.Write> awaitWrites() throws InterruptedException {
     while (!ending && queue.isEmpty()) {
       wait();
     }
+    return pollWrites();
+  }
+
+  private synchronized List<WriteQueue.Write> pollWrites() {
     return ending ? List.of() : queue.takeWrites(workload.getWritesPerCommit());
   }
 
@@ -264,7 +318,8 @@ final class SqlWriteConnection implements WriteConnection {
       }
       // The close reports the remaining writes as unanswered.
       if (outcome != Outcome.UNANSWERED) {
-        reportOutcome(outcome, writes.size());
+        reportOutcome(
+            outcome, writes.size(), duplicateKey ? listener::onDuplicateKey : listener::onCommit);
       }
     }
     // A duplicate key leaves its transaction open.
@@ -326,8 +381,7 @@ final class SqlWriteConnection implements WriteConnection {
     loop.execute(() -> listener.onOriginChange(origin));
   }
 
-  private void reportOutcome(Outcome outcome, int rowCount) {
-    Runnable ackNotice = duplicateKey ? listener::onDuplicateKey : listener::onCommit;
+  private void reportOutcome(Outcome outcome, int rowCount, Runnable ackNotice) {
     loop.execute(
         () -> {
           if (outcome == Outcome.ACKNOWLEDGED) {
