@@ -47,7 +47,7 @@ def delete_old_rows(database: str, output_directory: Path, primary: str) -> None
         return
     psql = ["psql", f"--host={host}", f"--port={port}", "--dbname=lossmeter", "--no-align", "--tuples-only"]
     # The trial's account cannot delete, so this primary admits its superuser for one statement.
-    rules_file = next(Path(node["data_directory"], "server").glob("*hba.conf"))
+    rules_file = Path(node["data_directory"], "server/pg_hba.conf")
     rules = rules_file.read_text()
     rules_file.write_text(f"host lossmeter postgres {host}/32 trust\n{rules}")
     reload = [*psql, "--username=lossmeter", "--command=SELECT pg_reload_conf(), pg_sleep(0.5)"]
@@ -104,11 +104,9 @@ def print_rounds(result: Any, start_seconds: dict[int, int]) -> list[float]:
 
 
 def count_disappeared_rows(result: Any, round_number: int) -> int:
-    return sum(
-        anomaly["count"]
-        for anomaly in result["anomalies"]
-        if anomaly["kind"] == "disappeared" and anomaly.get("round") == round_number
-    )
+    """Such rows count as lost in the first round that lacks them."""
+    count = sum(anomaly["count"] for anomaly in result["anomalies"] if anomaly["kind"] == "disappeared")
+    return min(count, result["rounds"][round_number - 1]["counts"]["lost"])
 
 
 def main() -> int:

@@ -8,6 +8,8 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -17,8 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.RowCollector;
+import org.lossmeter.recording.RowSink;
 import org.lossmeter.recording.observation.RestoreObservation;
 
 @Tag("extended")
@@ -69,6 +75,64 @@ class OlderRowCountTest {
 
       assertThat(reader.countOlderRows(NODE_1, cursor)).isEmpty();
     }
+  }
+
+  /** Row 1 is older, and row 3 was read for the next cursor. Rows 4 and 6 arrive after that. */
+  @Test
+  void roundReadReturnsOnlyLateRowsAndFindsEveryChange() throws IOException {
+    try (RowReader reader = cluster.createRowReader()) {
+      insertProbe(1);
+      insertProbe(2);
+      String cursor = reader.takeCursor(NODE_1, RowReader.NO_CURSOR);
+      insertProbe(3);
+      insertProbe(5);
+      String nextCursor = reader.takeCursor(NODE_1, cursor);
+      insertProbe(4);
+      insertProbe(6);
+      RowCollector state = new RowCollector(cluster.getContext().plan().attemptId());
+      Supplier<RowSink> unused = new RowCollector("")::createSink;
+
+      SkippedRows skipped =
+          reader.readRound(NODE_1, cursor, nextCursor, state::createSink, unused).orElseThrow();
+
+      assertThat(skipped.olderRowCount()).isEqualTo(1);
+      assertThat(listSequences(skipped.newRows())).containsExactly(2L, 3L, 5L);
+      assertThat(listSequences(state.finish().valid())).containsExactly(4L, 6L);
+      MysqlStatements.executeStatements(
+          cluster, NODE_1, "CREATE TABLE original AS SELECT * FROM " + getTableName());
+      String delete = "DELETE FROM %1$s WHERE ASCII(SUBSTRING(probe_value, 12)) = %2$s";
+      String duplicate =
+          "INSERT INTO %1$s SELECT * FROM original WHERE ASCII(SUBSTRING(probe_value, 12)) = 2";
+      String update =
+          "UPDATE %1$s SET probe_key = 'x' WHERE ASCII(SUBSTRING(probe_value, 12)) = %2$s";
+      for (int sequence : List.of(1, 3)) {
+        for (List<String> change :
+            List.of(List.of(delete), List.of(delete, duplicate), List.of(update))) {
+          for (String statement : change) {
+            MysqlStatements.executeStatements(
+                cluster, NODE_1, statement.formatted(getTableName(), sequence));
+          }
+
+          assertThat(reader.readRound(NODE_1, cursor, nextCursor, unused, unused))
+              .as("%s on row %s", change, sequence)
+              .isEmpty();
+
+          MysqlStatements.executeStatements(
+              cluster,
+              NODE_1,
+              "DELETE FROM " + getTableName(),
+              "INSERT INTO %s SELECT * FROM original".formatted(getTableName()));
+          assertThat(reader.readRound(NODE_1, cursor, nextCursor, unused, unused)).isPresent();
+        }
+      }
+    }
+  }
+
+  private static List<Long> listSequences(IdentitySet rows) {
+    return rows.streamRanges()
+        .flatMap(
+            range -> LongStream.rangeClosed(range.firstSequence(), range.lastSequence()).boxed())
+        .toList();
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.WriteConnection;
+import org.lossmeter.adapters.NodeResolver;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
@@ -46,15 +48,19 @@ class SqlWriteConnectionTest {
   private static final String NODE = "database-1";
   private static final String ATTEMPT_ID = "0123456789abcdef";
   private static final TrialSettings SETTINGS = SettingsLoader.load(null, List.of(), 2);
-  private static final int INSERT_REQUEST = 1;
+  static final int INSERT_REQUEST = 1;
   private static final int CANCEL_REQUEST = 2;
 
   private final EventLoopGroup group = EventLoops.createGroup(1, "test");
-  private final RecordingListener listener = new RecordingListener();
+  final RecordingListener listener = new RecordingListener();
   private ServerSocket serverSocket;
-  private Socket server;
-  private SqlWriteConnection connection;
-  private volatile boolean inTransaction;
+  Socket server;
+  SqlWriteConnection connection;
+
+  /** The calls of the listener during {@link #prepareConnection}. */
+  int earlierCallCount;
+
+  volatile boolean inTransaction;
   private volatile String servingNode = NODE;
   private volatile String servingProcess = "first";
   private volatile boolean transparentRoute;
@@ -231,12 +237,12 @@ class SqlWriteConnectionTest {
     return identity;
   }
 
-  private void assertCalls(String... expectedCalls) {
+  void assertCalls(String... expectedCalls) {
     await().until(() -> listener.getCalls().contains("closed"));
-    assertThat(listener.getCalls()).containsExactly(expectedCalls);
+    assertThat(listener.getCalls().stream().skip(earlierCallCount)).containsExactly(expectedCalls);
   }
 
-  private void startInsert(Supplier<DriverSocket> socketFactory) throws Exception {
+  void startInsert(Supplier<DriverSocket> socketFactory) throws Exception {
     serverSocket = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
     connection =
         new SqlWriteConnection(
@@ -261,16 +267,25 @@ class SqlWriteConnectionTest {
         .start();
     connected.get();
     server = serverSocket.accept();
+    if (!NodeResolver.isNeeded(settings)) {
+      prepareConnection();
+    }
     sendRow();
     assertThat(server.getInputStream().read()).isEqualTo(INSERT_REQUEST);
   }
 
-  private void sendRow() {
+  void prepareConnection() throws Exception {}
+
+  @Nullable WireFormat createWireFormat() {
+    return null;
+  }
+
+  void sendRow() {
     connection.send(new byte[1], 1, new byte[1], 1);
     connection.flush();
   }
 
-  private DriverSocket createDialedSocket() {
+  DriverSocket createDialedSocket() {
     Endpoint address = new Endpoint("127.0.0.1", serverSocket.getLocalPort());
     AttemptPlan plan =
         new AttemptPlan(
@@ -323,6 +338,7 @@ class SqlWriteConnectionTest {
         SqlDialect.class,
         Map.ofEntries(
             Map.entry("getBinaryLiteralPrefix", () -> "x'"),
+            Map.entry("getWireFormat", this::createWireFormat),
             Map.entry("isPrimary", () -> true),
             Map.entry("prepareLoadSession", () -> false),
             Map.entry("queryServerIdentity", () -> queryIdentity(servingNode)),

@@ -17,6 +17,7 @@ import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.ProbeCodec;
@@ -127,6 +128,24 @@ public final class RoundsCheck {
         .isIn(new IdentityRange(2, 1, 2), new IdentityRange(2, 1, 3));
     assertThat(reader.countOlderRows(node, cursor))
         .hasValue(expected.subtract(found).getCardinality());
+    assertThat(log.finish().valid().contains(2, expected.getRanges(2).getMaximum()))
+        .isEqualTo(reader.isLogReadable());
+    checkRoundRead(node, cursor, expected.subtract(found));
+  }
+
+  /** With the next cursor, each row is either returned or skipped. */
+  private void checkRoundRead(String node, String cursor, IdentitySet older) throws IOException {
+    RowCollector state = new RowCollector(attemptId);
+    RowCollector log = new RowCollector(attemptId);
+    SkippedRows skipped =
+        reader
+            .readRound(
+                node, cursor, reader.takeCursor(node, cursor), state::createSink, log::createSink)
+            .orElseThrow();
+    assertThat(skipped.olderRowCount()).isEqualTo(older.getCardinality());
+    assertThat(state.finish())
+        .isEqualTo(RowScan.of(expected.subtract(older).subtract(skipped.newRows())));
+    assertThat(skipped.newRows().subtract(expected.subtract(older)).isEmpty()).isTrue();
     assertThat(log.finish().valid().contains(2, expected.getRanges(2).getMaximum()))
         .isEqualTo(reader.isLogReadable());
   }
