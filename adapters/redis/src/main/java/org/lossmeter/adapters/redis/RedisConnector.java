@@ -52,6 +52,14 @@ final class RedisConnector {
     T runQuery(Jedis jedis) throws IOException;
   }
 
+  interface SocketTask {
+    void runTask(Socket socket) throws IOException;
+  }
+
+  private interface ConnectionQuery<T> {
+    T runQuery(Jedis jedis, Socket socket) throws IOException;
+  }
+
   RedisConnector(AdapterContext context) {
     this.context = context;
     tls = ClientTls.of(context);
@@ -116,9 +124,21 @@ final class RedisConnector {
     return runWithoutLogin(
         process,
         timeout,
-        jedis -> {
+        (jedis, socket) -> {
           jedis.auth(login.user(), login.password());
           return query.runQuery(jedis);
+        });
+  }
+
+  /** Like {@link #runQuery}, for a task that uses the socket itself after the login. */
+  void runOnSocket(String process, Duration timeout, SocketTask task) throws IOException {
+    runWithoutLogin(
+        process,
+        timeout,
+        (jedis, socket) -> {
+          jedis.auth(login.user(), login.password());
+          task.runTask(socket);
+          return socket;
         });
   }
 
@@ -128,24 +148,26 @@ final class RedisConnector {
   List<Object> queryInOneRoundTrip(String process, List<List<String>> commands) throws IOException {
     List<List<String>> pipeline = new ArrayList<>(commands);
     pipeline.add(0, List.of("AUTH", login.user(), login.password()));
-    return runWithoutLogin(process, STATUS_TIMEOUT, jedis -> runPipeline(jedis, pipeline))
+    return runWithoutLogin(process, STATUS_TIMEOUT, (jedis, socket) -> runPipeline(jedis, pipeline))
         .subList(1, pipeline.size());
   }
 
-  private <T> T runWithoutLogin(String process, Duration timeout, Query<T> query)
+  private <T> T runWithoutLogin(String process, Duration timeout, ConnectionQuery<T> query)
       throws IOException {
     Endpoint endpoint = context.resolveEndpoint(process);
     int timeoutMillis = Math.toIntExact(timeout.toMillis());
-    try (Socket socket = new Socket();
-        Jedis jedis =
-            new Jedis(
-                () -> connectSocket(socket, process, endpoint, timeoutMillis),
-                DefaultJedisClientConfig.builder()
-                    .serverDefaultProtocol()
-                    .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
-                    .timeoutMillis(timeoutMillis)
-                    .build())) {
-      return query.runQuery(jedis);
+    try (Socket plainSocket = new Socket()) {
+      Socket socket = connectSocket(plainSocket, process, endpoint, timeoutMillis);
+      try (Jedis jedis =
+          new Jedis(
+              () -> socket,
+              DefaultJedisClientConfig.builder()
+                  .serverDefaultProtocol()
+                  .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
+                  .timeoutMillis(timeoutMillis)
+                  .build())) {
+        return query.runQuery(jedis, socket);
+      }
     } catch (JedisException e) {
       String message = process + ": " + RespErrors.removeArguments(String.valueOf(e.getMessage()));
       // The message of an error reply may quote the password.

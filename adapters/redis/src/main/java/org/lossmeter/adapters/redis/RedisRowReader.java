@@ -6,9 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,9 +15,6 @@ import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ParallelReads;
 import org.lossmeter.recording.RowSink;
-import redis.clients.jedis.Jedis;
-import redis.clients.jedis.Pipeline;
-import redis.clients.jedis.Response;
 
 /**
  * Reads every list under the attempt's key prefix. The append-only file is not read. It has no
@@ -77,14 +72,14 @@ final class RedisRowReader implements RowReader {
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,
         sink ->
-            connector.runQuery(
+            connector.runOnSocket(
                 node,
                 TIMEOUT,
-                jedis -> {
+                socket -> {
+                  ListStream stream = new ListStream(socket);
                   while (!pages.isEmpty()) {
-                    readPages(jedis, pages, sink);
+                    readPages(stream, pages, sink);
                   }
-                  return sink;
                 }));
   }
 
@@ -99,33 +94,20 @@ final class RedisRowReader implements RowReader {
   }
 
   /** Reads some of {@code pages} in one round trip, and queues the successor of each full page. */
-  private void readPages(Jedis jedis, Deque<Page> pages, RowSink sink) {
-    Map<Page, Response<List<byte[]>>> responses = new HashMap<>();
-    try (Pipeline pipeline = jedis.pipelined()) {
-      for (Page page : pollBatch(pages)) {
-        responses.put(
-            page,
-            pipeline.lrange(
-                page.key().getBytes(UTF_8),
-                page.firstIndex(),
-                page.firstIndex() + page.rowCount() - 1));
+  private void readPages(ListStream stream, Deque<Page> pages, RowSink sink) throws IOException {
+    List<Page> batch = pollBatch(pages);
+    batch.forEach(page -> stream.requestRange(page.key(), page.firstIndex(), page.rowCount()));
+    stream.flushRequests();
+    int prefixLength = connector.getKeyPrefix().length();
+    for (Page page : batch) {
+      byte[] rowKey = page.key().substring(prefixLength).getBytes(UTF_8);
+      if (stream.readRange(rowKey, sink) == page.rowCount()) {
+        int rowCount =
+            Math.min(page.rowCount() * PAGE_GROWTH_FACTOR, batchRowCount / PAGE_GROWTH_FACTOR);
+        // A long list takes many round trips, so it goes first.
+        pages.addFirst(new Page(page.key(), page.firstIndex() + page.rowCount(), rowCount));
       }
     }
-    responses.forEach(
-        (page, response) -> {
-          byte[] key = page.key().substring(connector.getKeyPrefix().length()).getBytes(UTF_8);
-          List<byte[]> values = response.get();
-          values.forEach(value -> sink.acceptRow(key, 0, key.length, value, 0, value.length));
-          if (values.size() == page.rowCount()) {
-            // A long list takes many round trips, so it goes first.
-            pages.addFirst(
-                new Page(
-                    page.key(),
-                    page.firstIndex() + page.rowCount(),
-                    Math.min(
-                        page.rowCount() * PAGE_GROWTH_FACTOR, batchRowCount / PAGE_GROWTH_FACTOR)));
-          }
-        });
   }
 
   private List<Page> pollBatch(Deque<Page> pages) {
