@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
@@ -13,8 +12,8 @@ import org.lossmeter.recording.AccountBalance;
 import org.lossmeter.recording.RowBatch;
 import org.lossmeter.recording.RowSink;
 
-/** Counts the rows or batches that {@code reader} delivers, which shows that a read progresses. */
-record CountingRowReader(RowReader reader, LongAdder deliveryCount) implements RowReader {
+/** Runs {@code deliveryListener} before each row or batch that {@code reader} delivers. */
+record CountingRowReader(RowReader reader, Runnable deliveryListener) implements RowReader {
   @Override
   public boolean isLogReadable() {
     return reader.isLogReadable();
@@ -64,20 +63,20 @@ record CountingRowReader(RowReader reader, LongAdder deliveryCount) implements R
   }
 
   private Supplier<RowSink> wrapSinks(Supplier<RowSink> sinks) {
-    return () -> new CountingSink(sinks.get(), deliveryCount);
+    return () -> new CountingSink(sinks.get(), deliveryListener);
   }
 
-  private record CountingSink(RowSink sink, LongAdder deliveryCount) implements RowSink {
+  private record CountingSink(RowSink sink, Runnable deliveryListener) implements RowSink {
     @Override
     public void acceptRow(
         byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-      deliveryCount.increment();
+      deliveryListener.run();
       sink.acceptRow(key, keyOffset, keyLength, value, valueOffset, valueLength);
     }
 
     @Override
     public void acceptRows(RowBatch rows) {
-      deliveryCount.increment();
+      deliveryListener.run();
       sink.acceptRows(rows);
     }
   }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
@@ -30,16 +32,26 @@ public record DatabaseAccess(
     AdapterContext context,
     Map<String, ManagedProcess> processes,
     LongAdder deliveryCount,
-    Set<RestoreObservation> restoreObservations) {
+    Set<RestoreObservation> restoreObservations,
+    AtomicLong cursorCount) {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(2);
 
   /** A cursor must fit into an RPC message. */
   private static final int MAX_CURSOR_LENGTH = 4 << 20;
 
+  DatabaseAccess(
+      DatabaseAdapter adapter,
+      AdapterContext context,
+      Map<String, ManagedProcess> processes,
+      LongAdder deliveryCount,
+      Set<RestoreObservation> restoreObservations) {
+    this(adapter, context, processes, deliveryCount, restoreObservations, new AtomicLong());
+  }
+
   public FinalRows scanNode(String node) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
-      RowReader counting = new CountingRowReader(reader, deliveryCount);
+      RowReader counting = new CountingRowReader(reader, deliveryCount::increment);
       return addApplicationRows(
           node,
           context.plan().settings().load().accounts() > 0
@@ -90,22 +102,39 @@ public record DatabaseAccess(
     }
   }
 
+  /**
+   * Fails once {@link #takeCursor} is called. That begins the read of a settled primary, for which
+   * the controller abandons all others, and they would compete with it for the server.
+   */
   public FinalRows scanNewRows(String primary, String cursor, String nextCursor)
       throws IOException {
+    long initialCursorCount = cursorCount.get();
+    Runnable deliveryListener =
+        () -> {
+          if (cursorCount.get() != initialCursorCount) {
+            throw new CancellationException("a later read has replaced that of " + primary);
+          }
+          deliveryCount.increment();
+        };
     try (RowReader reader = adapter.createRowReader(context)) {
       reader.awaitBacklog(primary, BACKLOG_TIMEOUT);
-      return addApplicationRows(
-          primary,
+      FinalRows rows =
           FinalRows.scanNewRows(
-              new CountingRowReader(reader, deliveryCount),
+              new CountingRowReader(reader, deliveryListener),
               context.plan().attemptId(),
               primary,
               cursor,
-              nextCursor));
+              nextCursor);
+      // An adapter that caught the cancellation would return too few rows.
+      deliveryListener.run();
+      return addApplicationRows(primary, rows);
+    } catch (CancellationException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 
   public String takeCursor(String primary, String previousCursor) throws IOException {
+    cursorCount.incrementAndGet();
     try (RowReader reader = adapter.createRowReader(context)) {
       String cursor = reader.takeCursor(primary, previousCursor);
       return cursor.length() <= MAX_CURSOR_LENGTH ? cursor : RowReader.NO_CURSOR;
