@@ -31,8 +31,8 @@ def read_json(path: Path) -> Any:
     return json.loads(path.read_text())
 
 
-def run_client(command: list[str], environment: dict[str, str]) -> str:
-    return subprocess.run(command, env=os.environ | environment, stdout=subprocess.PIPE, text=True, check=True).stdout
+def run_client(command: list[str], environment: dict[str, str]) -> None:
+    subprocess.run(command, env=os.environ | environment, stdout=subprocess.DEVNULL, check=True)
 
 
 def delete_old_rows(database: str, output_directory: Path, primary: str) -> None:

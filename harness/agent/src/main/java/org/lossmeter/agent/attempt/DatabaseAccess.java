@@ -40,15 +40,6 @@ public record DatabaseAccess(
   /** A cursor must fit into an RPC message. */
   private static final int MAX_CURSOR_LENGTH = 4 << 20;
 
-  DatabaseAccess(
-      DatabaseAdapter adapter,
-      AdapterContext context,
-      Map<String, ManagedProcess> processes,
-      LongAdder deliveryCount,
-      Set<RestoreObservation> restoreObservations) {
-    this(adapter, context, processes, deliveryCount, restoreObservations, new AtomicLong());
-  }
-
   public FinalRows scanNode(String node) throws IOException {
     try (RowReader reader = adapter.createRowReader(context)) {
       RowReader counting = new CountingRowReader(reader, deliveryCount::increment);

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -65,6 +66,7 @@ public final class Deployment {
 
   private final AttemptPlan plan;
   private final LongAdder rowDeliveryCount = new LongAdder();
+  private final AtomicLong cursorCount = new AtomicLong();
   private final Set<RestoreObservation> restoreObservations = new CopyOnWriteArraySet<>();
   private final Map<String, ProcessSpec> specs;
   private final NetworkBackend network;
@@ -219,7 +221,8 @@ public final class Deployment {
         new AdapterContext(plan, dialer, LocalConfiguration.load(options.localConfigurationFile())),
         processes,
         rowDeliveryCount,
-        restoreObservations);
+        restoreObservations,
+        cursorCount);
   }
 
   public Map<String, Long> measureDiskUsage() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -63,7 +64,8 @@ class DatabaseAccessTest {
     AdapterContext context =
         new AdapterContext(
             plan, new Dialer(plan, "agent", new LinkTable()), LocalConfiguration.load(null));
-    return new DatabaseAccess(adapter, context, Map.of(), deliveryCount, Set.of());
+    return new DatabaseAccess(
+        adapter, context, Map.of(), deliveryCount, Set.of(), new AtomicLong());
   }
 
   private final class TwoRowReader implements RowReader {
