@@ -16,7 +16,7 @@ were `zero_loss`. Separately, the restore copied back rows that a crash had dest
 
 The counted rows are a subset of the verified ones, so an equal count proves equal sets. The SQL cursor therefore lists
 ranges, and one snapshot gives the table's count minus that of the gaps. A count that differs or fails causes a complete
-read, which is recorded as the event `complete_read`. The cost of the SQL count on a large table has not been measured.
+read, which is recorded as the event `complete_read`. [round-length.md](round-length.md) has its cost.
 
 A count does not see a row whose bytes changed, or a deleted row beside a new duplicate. Leaving those to the final read was
 wrong: with a byte appended to 20 old rows of round 2's MariaDB primary, three rounds were `zero_loss`, because the last

@@ -30,9 +30,11 @@ probe count again. Only a new connection distinguishes a paused server from one 
 `SO_LINGER` 0 until a connection has carried a byte. Passing on the client's reset would not have covered the exit of the process.
 `DialerTest.localEndpointResetsOnlyAConnectionThatCarriedNoByte` checks it.
 
-**Slow links remain refused.** A running server already has the address of a handshake that times out, and each probe succeeds and admits further ones.
-On MariaDB with 400 clients, a `link-delay` of 12 s on their links left 88 and 93 consecutive errors of the 100 allowed. Limiting the pending handshakes instead
-would delay the clients' return to a restarted node by their timeout of 10 s (by reading, not measured).
+**Fourth fix.** On MariaDB with 400 clients, a `link-delay` of 12 s on their links left 88 and 93 consecutive errors of the 100 allowed, so slow links
+were refused. The limiter counted the handshakes that had *started* since a success, but the server counts those that *fail* after one. Each probe
+bypassed the link and admitted more, and all timed out together. Pending handshakes now keep their share of the limit. They lose it only if a probe
+found the node silent or unreachable, so that clients return to a restarted node at once, or if the server cannot block the host.
+`HandshakeLimiterTest` checks the three cases. The trial on MariaDB was not repeated.
 
 **Tests.** `MysqlConnectorTest`. `abandonedHandshakeEndsWithAReset` failed without the second fix, as did a first version of
 `probeThatTimesOutAdmitsNoFurtherHandshake` that imitated the driver.
