@@ -3,7 +3,6 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -54,7 +53,8 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private int runDemo(Cancellation cancellation) throws IOException, InterruptedException {
-    Path directory = outputDirectory == null ? findUnusedDirectory() : outputDirectory;
+    Path directory =
+        outputDirectory == null ? RunOptionsMixin.findUnusedDirectory("demo") : outputDirectory;
     spec.commandLine().getErr().println(INTRODUCTION);
     RunOptions options =
         new RunOptions(
@@ -78,15 +78,6 @@ final class DemoCommand implements Callable<Integer> {
       String template = new String(input.readAllBytes(), StandardCharsets.UTF_8);
       return CampaignLoader.loadText(
           CAMPAIGN_RESOURCE, template.formatted(Math.min(cores * RATE_PER_CORE, MAX_RATE)), cores);
-    }
-  }
-
-  private static Path findUnusedDirectory() {
-    for (int number = 1; ; number++) {
-      Path directory = Path.of("out", "demo-" + number);
-      if (!Files.exists(directory)) {
-        return directory;
-      }
     }
   }
 }

@@ -43,6 +43,7 @@ import picocli.CommandLine.TypeConversionException;
       WritesCommand.class,
       ReportCommand.class,
       CompareCommand.class,
+      ReproduceCommand.class,
       VerifyCommand.class,
       LedgerCommand.class,
       DataCommand.class,

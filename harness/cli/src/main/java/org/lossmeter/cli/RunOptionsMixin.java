@@ -2,6 +2,7 @@ package org.lossmeter.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.AdapterJars;
@@ -13,7 +14,7 @@ import org.lossmeter.settings.LocalConfiguration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that {@code trial} and {@code campaign} share. */
+/** The options that {@code trial}, {@code campaign} and {@code reproduce} share. */
 final class RunOptionsMixin {
   private static final int INVENTORY_SIZING_CORES = 2;
 
@@ -62,6 +63,16 @@ final class RunOptionsMixin {
         convertGigabytes("--data-budget", dataBudgetGigabytes),
         cancellation,
         log::println);
+  }
+
+  /** Returns the first {@code out/PREFIX-N} that does not exist. */
+  static Path findUnusedDirectory(String prefix) {
+    for (int number = 1; ; number++) {
+      Path directory = Path.of("out", prefix + "-" + number);
+      if (!Files.exists(directory)) {
+        return directory;
+      }
+    }
   }
 
   static long convertGigabytes(String option, double gigabytes) {

@@ -28,7 +28,7 @@ public record RunOptions(
     return outputDirectory.toAbsolutePath().normalize().resolve(DATA_DIRECTORY_NAME);
   }
 
-  Fleet openFleet() throws IOException {
+  public Fleet openFleet() throws IOException {
     Fleet opened = Fleet.open(fleet, resolveDataDirectory(outputDirectory), log);
     cancellation.addListener(opened::prepareShutdown);
     return opened;

@@ -26,6 +26,18 @@ public final class SettingsLoader {
       @Nullable Path file, List<String> overrides, int cores, ReplicationResolver resolver) {
     SettingsLayer base =
         file == null ? SettingsLayer.EMPTY : SettingsLayer.of("", YamlFile.readFile(file));
+    return resolveLayer(base, overrides, cores, resolver);
+  }
+
+  /** Like {@link #load}, for the {@code text} of a file that error messages call {@code source}. */
+  public static TrialSettings loadText(
+      String source, String text, List<String> overrides, int cores, ReplicationResolver resolver) {
+    return resolveLayer(
+        SettingsLayer.of("", YamlFile.parseText("", source, text)), overrides, cores, resolver);
+  }
+
+  private static TrialSettings resolveLayer(
+      SettingsLayer base, List<String> overrides, int cores, ReplicationResolver resolver) {
     return TrialReader.readSettings(
         base.applyLayer(SettingsLayer.parseOverrides(overrides)),
         cores,

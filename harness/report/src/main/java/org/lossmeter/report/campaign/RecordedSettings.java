@@ -2,10 +2,12 @@ package org.lossmeter.report.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -15,6 +17,8 @@ import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.result.CampaignRow;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ManagerType;
 
 /** Operations on settings as recorded in JSON, which also work for recordings of other builds. */
@@ -57,6 +61,33 @@ public final class RecordedSettings {
   /** Returns an empty object if {@code settingsByDigest} lacks the settings of {@code row}. */
   public static JsonNode findSettings(CampaignRow row, Map<String, JsonNode> settingsByDigest) {
     return settingsByDigest.getOrDefault(row.settingsDigest(), Json.getMapper().createObjectNode());
+  }
+
+  /** Returns empty if this build cannot decode {@code settings}. */
+  public static Optional<TrialSettings> decodeSettings(JsonNode settings, long seed) {
+    try {
+      return Optional.of(
+          Json.fromBytes(Json.toBytes(settings), TrialSettings.class).withSeed(seed));
+    } catch (UncheckedIOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the {@code KEY=VALUE} arguments that give the {@code decoded} form of {@code recorded}.
+   */
+  public static List<String> listOverrides(TrialSettings decoded, JsonNode recorded) {
+    // A setting that an older build did not record decodes as zero, which is not its default.
+    // A campaign's recorded settings omit the seed.
+    return SettingsLoader.formatOverrides(decoded).stream()
+        .filter(
+            override ->
+                override.startsWith("seed=")
+                    || override.startsWith("replication.")
+                    || !recorded
+                        .at("/" + override.split("=", 2)[0].replace('.', '/'))
+                        .isMissingNode())
+        .toList();
   }
 
   public static boolean isCalibration(JsonNode settings) {

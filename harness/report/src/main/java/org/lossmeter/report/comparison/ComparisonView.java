@@ -84,15 +84,7 @@ public record ComparisonView(CampaignComparison comparison) {
                     .addText("Source", change -> change.kind().getLabel().replace('_', ' '))
                     .build()),
             loss,
-            Block.ofTable(
-                "Measurements",
-                new Table.Builder<>(measures)
-                    .addText("Measure", Measure::title)
-                    .addText("A", measure -> measure.formatSide(measure.difference().a()))
-                    .addText("B", measure -> measure.formatSide(measure.difference().b()))
-                    .addText("Change", Measure::formatChange)
-                    .addText("Result", Measure::describeDirection)
-                    .build())),
+            Block.ofTable("Measurements", Measure.createTable(measures, "A", "B"))),
         List.of());
   }
 

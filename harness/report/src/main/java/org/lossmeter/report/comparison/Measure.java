@@ -23,30 +23,49 @@ record Measure(String title, Difference difference, DoubleFunction<String> forma
   /** Machines differ by this share between nights, which no interval within a night shows. */
   private static final double MIN_NOTABLE_CHANGE = 0.1;
 
+  static Measure ofShare(String title, Difference difference) {
+    return new Measure(title, difference, Measure::formatShare);
+  }
+
+  static Measure ofTime(String title, Difference micros) {
+    return new Measure(title, micros, value -> Numbers.formatMicros(Math.round(value)));
+  }
+
   static Measure ofLossRate(ProfileComparison.Fault fault) {
-    return new Measure(
-        "Rounds with loss under " + fault.fault(), fault.lossRate(), Measure::formatShare);
+    return ofShare("Rounds with loss under " + fault.fault(), fault.lossRate());
   }
 
   /** Returns the latencies, the throughput, and each fault's downtime. */
   static List<Measure> listTimings(ProfileComparison profile) {
-    DoubleFunction<String> micros = value -> Numbers.formatMicros(Math.round(value));
-    List<Measure> measures = new ArrayList<>();
-    measures.add(new Measure("Median latency", profile.latencyP50Micros(), micros));
-    measures.add(new Measure("99th percentile of latency", profile.latencyP99Micros(), micros));
-    measures.add(
-        new Measure(
-            "Throughput",
-            profile.writesPerSecond(),
-            value -> Numbers.formatCount(Math.round(value)) + "/s"));
+    List<Measure> measures =
+        new ArrayList<>(
+            listLoadTimings(
+                profile.latencyP50Micros(), profile.latencyP99Micros(), profile.writesPerSecond()));
     profile
         .faults()
         .forEach(
             fault ->
-                measures.add(
-                    new Measure(
-                        "Downtime under " + fault.fault(), fault.downtimeMicros(), micros)));
+                measures.add(ofTime("Downtime under " + fault.fault(), fault.downtimeMicros())));
     return measures;
+  }
+
+  static List<Measure> listLoadTimings(
+      Difference latencyP50Micros, Difference latencyP99Micros, Difference writesPerSecond) {
+    return List.of(
+        ofTime("Median latency", latencyP50Micros),
+        ofTime("99th percentile of latency", latencyP99Micros),
+        new Measure(
+            "Throughput", writesPerSecond, value -> Numbers.formatCount(Math.round(value)) + "/s"));
+  }
+
+  static Table createTable(List<Measure> measures, String titleA, String titleB) {
+    return new Table.Builder<>(measures)
+        .addText("Measure", Measure::title)
+        .addText(titleA, measure -> measure.formatSide(measure.difference().a()))
+        .addText(titleB, measure -> measure.formatSide(measure.difference().b()))
+        .addText("Change", Measure::formatChange)
+        .addText("Result", Measure::describeDirection)
+        .build();
   }
 
   boolean isNotable() {

@@ -1,7 +1,6 @@
 package org.lossmeter.report.view;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import org.lossmeter.common.Json;
+import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Diagnosis;
-import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
 /** Builds the shell command that runs a trial again with the same seed. Immutable. */
@@ -38,25 +36,11 @@ public final class RerunCommand {
 
   /** Returns empty if this build cannot decode {@code recordedSettings}. */
   static Optional<RerunCommand> of(JsonNode recordedSettings, long seed, Diagnosis diagnosis) {
-    try {
-      TrialSettings settings =
-          Json.fromBytes(Json.toBytes(recordedSettings), TrialSettings.class).withSeed(seed);
-      // A setting that an older build did not record decodes as zero, which is not its default.
-      // A campaign's recordedSettings omit the seed.
-      List<String> overrides =
-          SettingsLoader.formatOverrides(settings).stream()
-              .filter(
-                  override ->
-                      override.startsWith("seed=")
-                          || override.startsWith("replication.")
-                          || !recordedSettings
-                              .at("/" + parseKey(override).replace('.', '/'))
-                              .isMissingNode())
-              .toList();
-      return Optional.of(new RerunCommand(settings, diagnosis, Map.of()).addOverrides(overrides));
-    } catch (UncheckedIOException e) {
-      return Optional.empty();
-    }
+    return RecordedSettings.decodeSettings(recordedSettings, seed)
+        .map(
+            settings ->
+                new RerunCommand(settings, diagnosis, Map.of())
+                    .addOverrides(RecordedSettings.listOverrides(settings, recordedSettings)));
   }
 
   RerunCommand addFix(Fix fix) {

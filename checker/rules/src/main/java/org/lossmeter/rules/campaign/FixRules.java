@@ -1,0 +1,56 @@
+package org.lossmeter.rules.campaign;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Difference;
+import org.lossmeter.result.FixDecision;
+import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.TrialSummary;
+
+/** Decides whether a change of settings removes a reproduced loss. */
+public final class FixRules {
+  private FixRules() {}
+
+  /**
+   * One lost write rejects the change. Its acceptance needs a clearly lower share of losing rounds,
+   * and no round that may hide a loss.
+   *
+   * @param unchanged the trials of the reduced steps without the change
+   * @param changed the trials of the same steps with the change
+   * @param changedOriginal the trials of the unreduced steps with the change, which may have a
+   *     second cause of loss
+   */
+  public static FixDecision decideFix(
+      List<TrialSummary> unchanged,
+      List<TrialSummary> changed,
+      List<TrialSummary> changedOriginal,
+      double correlation) {
+    List<AttemptSummary> attempts =
+        TrialSummary.listAttempts(
+            Stream.concat(changed.stream(), changedOriginal.stream()).toList());
+    if (attempts.stream().anyMatch(FixRules::hasLostWrite)) {
+      return FixDecision.REJECTED;
+    }
+    boolean mayHideLoss =
+        attempts.stream()
+            .anyMatch(
+                attempt ->
+                    AttemptRules.hasMissingAck(attempt) || AttemptRules.isUnresolved(attempt));
+    boolean losesLessOften =
+        ComparisonRules.compareLossRates(unchanged, changed, correlation).direction()
+            == Difference.Direction.LOWER;
+    return losesLessOften && !mayHideLoss ? FixDecision.ACCEPTED : FixDecision.UNDECIDED;
+  }
+
+  /** Returns the rounds that began, whether or not they were conclusive. */
+  public static int countRounds(AttemptSummary attempt) {
+    RoundTally rounds = attempt.evidence().rounds();
+    return rounds.conclusive() + rounds.inconclusive();
+  }
+
+  private static boolean hasLostWrite(AttemptSummary attempt) {
+    return Stream.of(attempt.lossBounds(), attempt.evidence().roundLoss())
+        .anyMatch(bounds -> bounds != null && bounds.lower() > 0);
+  }
+}

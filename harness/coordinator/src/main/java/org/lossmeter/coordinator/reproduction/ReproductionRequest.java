@@ -1,0 +1,38 @@
+package org.lossmeter.coordinator.reproduction;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.UsageException;
+
+/**
+ * What to reproduce, and the fix to test.
+ *
+ * @param directory a trial, a campaign or an earlier reproduction
+ * @param roundNumber null for the round with the largest loss
+ * @param overrides {@code KEY=VALUE} arguments
+ * @param unsetNames the settings that return to their defaults
+ */
+public record ReproductionRequest(
+    Path directory,
+    @Nullable Integer roundNumber,
+    List<String> overrides,
+    List<String> unsetNames) {
+  public ReproductionRequest {
+    Stream.concat(overrides.stream(), unsetNames.stream())
+        .filter(argument -> argument.matches("(?s)\\s*(seed|fault)\\b.*"))
+        .findFirst()
+        .ifPresent(
+            argument -> {
+              throw new UsageException(
+                  "a fix cannot change "
+                      + argument.split("=", 2)[0]
+                      + ", because it is tested against the same fault, with new seeds");
+            });
+  }
+
+  boolean hasFix() {
+    return !overrides.isEmpty() || !unsetNames.isEmpty();
+  }
+}

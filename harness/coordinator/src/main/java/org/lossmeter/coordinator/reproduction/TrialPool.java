@@ -1,0 +1,180 @@
+package org.lossmeter.coordinator.reproduction;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Lists;
+import org.lossmeter.coordinator.RunOptions;
+import org.lossmeter.coordinator.attempt.AttemptContext;
+import org.lossmeter.coordinator.attempt.AttemptPlans;
+import org.lossmeter.coordinator.attempt.AttemptRunner;
+import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.coordinator.attempt.DataRetention;
+import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.placement.Placement;
+import org.lossmeter.coordinator.placement.Placer;
+import org.lossmeter.coordinator.placement.ResourceModel;
+import org.lossmeter.report.AttemptReader;
+import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.TrialSettings;
+
+/**
+ * Runs single trials side by side. They belong to no campaign, so no agent, state directory or
+ * report takes them as evidence. Confined to one thread.
+ */
+final class TrialPool implements AutoCloseable {
+  /** At most one trial starts in this time, because JVMs that start together slow each other. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** How long the queued trials wait for lost machines. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The time in which a trial that has exceeded its timeout may finish its round. */
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
+
+  /**
+   * @param index the position of the trial's settings in the request
+   */
+  record Outcome(
+      int index,
+      TrialSettings settings,
+      TrialResult result,
+      AttemptSummary summary,
+      Duration duration) {}
+
+  private final Fleet fleet;
+  private final RunOptions options;
+  private final int maxParallel;
+  private final AttemptContext context;
+  private final DataRetention retention;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private int startedCount;
+
+  TrialPool(Fleet fleet, RunOptions options, int maxParallel) {
+    this.fleet = fleet;
+    this.options = options;
+    this.maxParallel = maxParallel;
+    this.context =
+        new AttemptContext(
+            fleet,
+            LocalConfiguration.load(options.fleet().localConfigurationFile()),
+            options.cancellation(),
+            options.log());
+    this.retention = new DataRetention(options.keepData(), options.dataBudgetBytes());
+  }
+
+  /** Returns how many trials with {@code settings} run at once, from 1 to {@code limit}. */
+  int countSlots(TrialSettings settings, int limit) {
+    return Math.max(
+        1,
+        Placer.countConcurrentTrials(
+            ResourceModel.estimateDemand(settings),
+            fleet.listAvailableMachines(),
+            Math.min(limit, maxParallel)));
+  }
+
+  /**
+   * Returns the outcomes in the order of {@code trials}. After a cancellation, it starts no trial.
+   *
+   * @param timeout ends a trial early; null for none
+   */
+  List<Outcome> runTrials(List<TrialSettings> trials, @Nullable Duration timeout)
+      throws IOException, InterruptedException {
+    List<Future<Outcome>> futures = new ArrayList<>();
+    long busyNanos = System.nanoTime();
+    while (true) {
+      fleet.requireControl();
+      int runningCount = Lists.countMatches(futures, future -> !future.isDone());
+      boolean hasQueuedTrial =
+          futures.size() < trials.size() && !options.cancellation().isCancelled();
+      if (runningCount > 0) {
+        busyNanos = System.nanoTime();
+      } else if (!hasQueuedTrial) {
+        return collectOutcomes(futures);
+      } else if (System.nanoTime() - busyNanos > IDLE_TIMEOUT.toNanos()) {
+        options
+            .cancellation()
+            .cancel("a lack of reachable machines with free memory and disk", Duration.ZERO);
+      }
+      if (hasQueuedTrial && runningCount < maxParallel) {
+        TrialSettings settings = trials.get(futures.size());
+        for (Placement placement :
+            Placer.placeTrials(
+                List.of(ResourceModel.estimateDemand(settings)).iterator(),
+                fleet.listAvailableMachines())) {
+          futures.add(startTrial(futures.size(), settings, placement, timeout));
+        }
+      }
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private Future<Outcome> startTrial(
+      int index, TrialSettings settings, Placement placement, @Nullable Duration timeout) {
+    String name = String.format(Locale.ROOT, "%04d", ++startedCount);
+    Path directory = options.outputDirectory().resolve("trials").resolve(name);
+    Cancellation cancellation = options.cancellation().createChild();
+    if (timeout != null) {
+      CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> cancellation.cancel("the timeout of a candidate", GRACE_PERIOD));
+    }
+    fleet.warnOfSharedLedgerMachines(placement);
+    AttemptRunner runner =
+        new AttemptRunner(
+            context.withCancellation(cancellation).withLogPrefix("Trial " + name + ": "),
+            directory,
+            AttemptPlans.createInfo(settings, options.fleet().createAttemptLabels(), placement),
+            placement);
+    Runnable release = fleet.getReservations().reserveResources(placement);
+    long startNanos = System.nanoTime();
+    return executor.submit(
+        () -> {
+          try {
+            TrialResult result = runner.runAttempt(progress -> {});
+            runner.stopProcesses(retention, result, /* lossExpected= */ true);
+            if (!DataRetention.isKept(directory)) {
+              runner.deleteAgentFiles();
+            }
+            AttemptSummary summary =
+                AttemptReader.readSummary(options.outputDirectory(), directory, result);
+            return new Outcome(
+                index, settings, result, summary, Duration.ofNanos(System.nanoTime() - startNanos));
+          } finally {
+            release.run();
+          }
+        });
+  }
+
+  private static List<Outcome> collectOutcomes(List<Future<Outcome>> futures)
+      throws IOException, InterruptedException {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Future<Outcome> future : futures) {
+      try {
+        outcomes.add(future.get());
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof IOException cause) {
+          throw cause;
+        }
+        throw new IllegalStateException("a trial's thread failed", e.getCause());
+      }
+    }
+    return outcomes;
+  }
+}
