@@ -96,7 +96,7 @@ def main():
                     counts[grade] += 1
                     print(name, explanation["missing_acks"], grade, *mechanisms, flush=True)
                 text = analyze_trial(options.launcher, directory, "text")
-                fixes += {(name, text, command) for command in re.findall(r"Test the fix: (.*)", text)}
+                fixes += {(name, text, command) for command in re.findall(r"Rerun with the fix: (.*)", text)}
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:
         counts.update(executor.map(lambda fix: run_fix(options.launcher, *fix), fixes))
     print(dict(counts))

@@ -1,5 +1,6 @@
 package org.lossmeter.cli;
 
+import org.lossmeter.report.view.RerunCommand;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ final class AnalyzeCommand implements Callable<Integer> {
         Json.writeIndented(result.toDocument(), output);
       }
     } else {
-      StandardOutput.printText(TrialText.format(result));
+      StandardOutput.printText(RerunCommand.insertDirectory(TrialText.format(result), directory));
     }
     return VerdictExitCode.of(result.verdict());
   }

@@ -1,5 +1,6 @@
 package org.lossmeter.cli;
 
+import org.lossmeter.report.view.RerunCommand;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -115,7 +116,9 @@ final class ReportCommand implements Callable<Integer> {
     if (!omittedFollowUps.isEmpty()) {
       return VerifyCommand.reportProblems(directories.get(0), omittedFollowUps);
     }
-    StandardOutput.printText(format.renderReport(report));
+    String text = format.renderReport(report);
+    // With --output, stdout has the bytes of the stored file.
+    StandardOutput.printText(format == ReportFormat.TEXT && outputDirectory == null ? RerunCommand.insertDirectory(text, Path.of("")) : text);
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
       // It comes first, because it identifies the other files as a report.

@@ -1,5 +1,6 @@
 package org.lossmeter.cli;
 
+import org.lossmeter.report.view.RerunCommand;
 import java.nio.file.Path;
 import org.lossmeter.report.TrialFiles;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,7 +13,7 @@ final class ResultPrinter {
     Path report = outputDirectory.resolve(TrialFiles.REPORT).toAbsolutePath().normalize();
     spec.commandLine()
         .getOut()
-        .printf("%s%n%nReport: %s%n", summary.stripTrailing(), report)
+        .printf("%s%n%nReport: %s%n", RerunCommand.insertDirectory(summary, outputDirectory).stripTrailing(), report)
         .flush();
   }
 }

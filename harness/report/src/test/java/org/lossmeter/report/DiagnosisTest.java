@@ -3,6 +3,8 @@ package org.lossmeter.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.report.SyntheticRounds.createEvent;
 
+import org.lossmeter.report.view.RerunCommand;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -367,7 +369,7 @@ class DiagnosisTest {
 
     assertThat(view.formatRerunCommand().orElseThrow()).contains("--local-config FILE");
     assertThat(TrialText.format(view.result()))
-        .containsPattern("Reproduce: .* --local-config FILE");
+        .containsPattern("Reproduce: .* --local-config FILE").containsPattern("Rerun: .* --local-config FILE");
   }
 
   @Test
@@ -573,7 +575,10 @@ class DiagnosisTest {
 
     String text = TrialText.format(analyzeTrial("replication.mode=async", "load.rate=900"));
 
-    assertThat(text).containsPattern("Test the fix: .* load.rate=auto ").contains("load.rate=900");
+    assertThat(text)
+        .containsPattern("Test the fix: .* load.rate=auto ")
+        .containsPattern("Rerun with the fix: .* load.rate=auto ")
+        .contains("load.rate=900");
   }
 
   @Test
@@ -586,7 +591,10 @@ class DiagnosisTest {
         TrialText.format(analyzeTrial("replication.mode=async", "replication.ack_point=receive"));
 
     assertThat(text).contains("On every server, set source_flag=ON, standbys=ANY 1 (*).");
-    assertThat(text.lines().filter(line -> line.contains("Test the fix")))
+    assertThat(RerunCommand.insertDirectory(text, Path.of("my trial")).lines().map(String::strip))
+        .contains(
+            "Test the fix: lossmeter reproduce 'my trial' --round 1 --set database.settings.source_flag=ON --set 'database.settings.standbys=ANY 1 (*)' --unset replication.mode --unset replication.ack_point");
+    assertThat(text.lines().filter(line -> line.contains("Rerun with the fix")))
         .singleElement()
         .asString()
         .contains(

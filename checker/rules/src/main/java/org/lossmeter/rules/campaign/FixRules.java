@@ -10,11 +10,13 @@ import org.lossmeter.result.TrialSummary;
 
 /** Decides whether a change of settings removes a reproduced loss. */
 public final class FixRules {
+  /** Against a loss in every round, the intervals alone would accept two clean rounds. */
+  private static final int MIN_CLEAN_ROUNDS = 16;
+
   private FixRules() {}
 
   /**
-   * One lost write rejects the change. Its acceptance needs a clearly lower share of losing rounds,
-   * and no round that may hide a loss.
+   * One lost write rejects the change. Its acceptance needs a clearly lower share of losing rounds, enough clean ones, and no round that may hide a loss.
    *
    * @param unchanged the trials of the reduced steps without the change
    * @param changed the trials of the same steps with the change
@@ -40,7 +42,7 @@ public final class FixRules {
     boolean losesLessOften =
         ComparisonRules.compareLossRates(unchanged, changed, correlation).direction()
             == Difference.Direction.LOWER;
-    return losesLessOften && !mayHideLoss ? FixDecision.ACCEPTED : FixDecision.UNDECIDED;
+    return losesLessOften && !mayHideLoss && RowRules.sumTrials(changed).countConclusive() >= MIN_CLEAN_ROUNDS ? FixDecision.ACCEPTED : FixDecision.UNDECIDED;
   }
 
   /** Returns the rounds that began, whether or not they were conclusive. */

@@ -101,7 +101,7 @@ public record FixComparison(
       lines.add(
           decision == FixDecision.ACCEPTED
               ? "That holds for these steps. Only a campaign can give a yes."
-              : "An acceptance needs clearly fewer losing rounds than without it, and no round that may hide a loss.");
+              : "An acceptance needs enough conclusive rounds, clearly more loss without the fix, and no round that may hide a loss.");
     }
     String changes =
         Stream.concat(set.stream(), unset.stream().map(name -> "the default of " + name))

@@ -53,17 +53,16 @@ public record CauseView(Diagnosis.Explanation explanation) {
 
   /**
    * @param extent how much was lost, and where
-   * @param command reruns the trial with {@code fix}; empty if it cannot be built
+   * @param reproduction runs {@code reproduce} with {@code fix}; empty if it cannot be built
+   * @param rerun runs the trial again with {@code fix}; likewise
    */
-  List<Paragraph> listParagraphs(String extent, Fix fix, String command) {
+  List<Paragraph> listParagraphs(String extent, Fix fix, String reproduction, String rerun) {
     List<Paragraph> paragraphs = new ArrayList<>(List.of(Paragraph.of("Extent", extent)));
     paragraphs.addAll(listParagraphs());
     paragraphs.add(Paragraph.of("Settings", fix.describeSettings()));
-    paragraphs.add(
-        new Paragraph(
-            Paragraph.Kind.COMMAND,
-            fix.overrides().isEmpty() ? "Reproduce" : "Test the fix",
-            command));
+    boolean hasFix = !fix.overrides().isEmpty();
+    paragraphs.add(new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Test the fix" : "Reproduce", reproduction));
+    paragraphs.add(new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Rerun with the fix" : "Rerun", rerun));
     return paragraphs;
   }
 

@@ -2,6 +2,7 @@ package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.List;
@@ -89,15 +90,14 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
                     : " The observations are from round %s of the worst %s trial."
                         .formatted(worst.explanation().rounds().get(0), worst.trial().fault()));
     Fix fix = createFix();
-    String command =
-        RerunCommand.of(
-                Objects.requireNonNull(settingsByDigest.get(worst.trial().settingsDigest())),
-                worst.attempt().evidence().seed(),
-                worst.attempt().diagnosis())
-            .map(rerun -> rerun.addFix(fix).formatCommand("test-" + worst.attempt().attemptId()))
-            .orElse("");
+    AttemptSummary attempt = worst.attempt();
+    Optional<RerunCommand> command =
+        RerunCommand.of(Objects.requireNonNull(settingsByDigest.get(worst.trial().settingsDigest())), attempt.evidence().seed(), attempt.diagnosis());
+    boolean rateMeasured = attempt.evidence().measuredRate() != null;
     List<Paragraph> paragraphs =
-        new CauseView(worst.explanation()).listParagraphs(extent, fix, command);
+        new CauseView(worst.explanation()).listParagraphs(extent, fix,
+           command.map(rerun -> rerun.formatReproduction(attempt.directory(), attempt.counts(), worst.explanation(), fix, rateMeasured)).orElse(""),
+           command.map(rerun -> rerun.addFix(fix).formatCommand("test-" + attempt.attemptId())).orElse(""));
     if (!fix.overrides().isEmpty()) {
       paragraphs.add(
           Paragraph.of(

@@ -1,5 +1,8 @@
 package org.lossmeter.report.view;
 
+import org.lossmeter.result.Counts;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,10 +15,19 @@ import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.settings.TrialSettings;
 
-/** Builds the shell command that runs a trial again with the same seed. Immutable. */
+/** Builds the shell commands that run a trial again with the same seed, or reproduce its loss. Immutable. */
 public final class RerunCommand {
   /** A distribution's launcher is on PATH. That of a source checkout sets the property. */
   private static final String LAUNCHER = System.getProperty("lossmeter.launcher", "lossmeter");
+
+  private static final String REPRODUCE = LAUNCHER + " reproduce ";
+
+  /** A stored report must not depend on where its directory is. */
+  private static final String DIRECTORY_PLACEHOLDER = "DIR";
+
+  private static final String DIRECTORY_COMMENT = " # DIR is the directory of this report";
+
+  private static final String AUTO_RATE = "load.rate=auto";
 
   private static final Pattern SHELL_SAFE = Pattern.compile("[A-Za-z0-9_.,:=/@%+-]+");
 
@@ -31,7 +43,14 @@ public final class RerunCommand {
 
   /** Returns {@code text} with the commands that a distribution's launcher would have written. */
   public static String normalizeLauncher(String text) {
-    return text.replace("./lossmeter trial ", "lossmeter trial ");
+    return text.replace("./lossmeter trial ", "lossmeter trial ").replace("./lossmeter reproduce ", "lossmeter reproduce ");
+  }
+
+  /** Completes the commands of {@code text}, which is a report on {@code directory}. */
+  public static String insertDirectory(String text, Path directory) {
+    String path = directory.toString();
+    String argument = quoteArgument(path.isEmpty() ? "." : path.startsWith("-") ? "./" + path : path);
+    return text.replace(REPRODUCE + DIRECTORY_PLACEHOLDER, REPRODUCE + argument).replace(DIRECTORY_COMMENT, "");
   }
 
   /** Returns empty if this build cannot decode {@code recordedSettings}. */
@@ -45,17 +64,47 @@ public final class RerunCommand {
 
   RerunCommand addFix(Fix fix) {
     RerunCommand copy = addOverrides(fix.overrides());
-    if (fix.overrides().stream().anyMatch(Fix::isServerSetting)) {
-      // The servers' settings decide these, and a stated value that disagrees is refused.
-      fix.overrides().stream()
-          .filter(override -> override.startsWith("replication.") && !isClientSetting(override))
-          .forEach(override -> copy.valuesByKey.remove(parseKey(override)));
-    }
+    listDerivedKeys(fix).forEach(copy.valuesByKey::remove);
     if (settings.database().cluster() != null) {
       // The user changes an attached cluster's settings on its servers.
       copy.valuesByKey.keySet().removeIf(Fix::isServerSetting);
     }
     return copy;
+  }
+
+  /** The servers' settings decide these, and a stated value that disagrees is refused. */
+  private List<String> listDerivedKeys(Fix fix) {
+    return fix.overrides().stream().noneMatch(Fix::isServerSetting)
+        ? List.of()
+        : fix.overrides().stream()
+            .filter(override -> override.startsWith("replication.") && !isClientSetting(override))
+            .map(RerunCommand::parseKey)
+            .distinct()
+            .toList();
+  }
+
+  /**
+   * Returns the command that reduces the worst round of {@code explanation} and tests {@code fix};
+   * empty if {@code reproduce} may refuse that round.
+   *
+   * @param attemptDirectory relative to the report's directory; empty for the report of a trial
+   */
+  String formatReproduction(String attemptDirectory, @Nullable Counts counts, Diagnosis.Explanation explanation, Fix fix, boolean rateMeasured) {
+    if (counts == null || counts.acknowledgedLogOnly() > 0 || settings.database().cluster() != null || settings.fault().steps().isEmpty()) {
+      return "";
+    }
+    StringJoiner command = new StringJoiner(" ");
+    command.add(REPRODUCE + DIRECTORY_PLACEHOLDER + (attemptDirectory.isEmpty() ? "" : "/" + quoteArgument(attemptDirectory)));
+    command.add("--round " + explanation.rounds().get(0));
+    List<String> derivedKeys = listDerivedKeys(fix);
+    fix.overrides().stream()
+        .filter(override -> !derivedKeys.contains(parseKey(override)))
+        .forEach(override -> command.add("--set").add(quoteArgument(override)));
+    derivedKeys.stream().filter(valuesByKey::containsKey).forEach(key -> command.add("--unset " + key));
+    if (rateMeasured && !fix.overrides().isEmpty()) {
+      command.add("--set " + AUTO_RATE);
+    }
+    return addLocalConfiguration(command) + DIRECTORY_COMMENT;
   }
 
   private boolean isClientSetting(String override) {
@@ -65,7 +114,7 @@ public final class RerunCommand {
 
   /** Safer settings may not sustain a rate that was measured without them. */
   RerunCommand selectAutoRate() {
-    return addOverrides(List.of("load.rate=auto"));
+    return addOverrides(List.of(AUTO_RATE));
   }
 
   private RerunCommand addOverrides(List<String> overrides) {
@@ -92,6 +141,10 @@ public final class RerunCommand {
   String formatCommand(String outputName) {
     StringJoiner command = new StringJoiner(" ").add(LAUNCHER).add("trial");
     valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
+    return addLocalConfiguration(command).add("--output").add(quoteArgument("out/" + outputName)).toString();
+  }
+
+  private StringJoiner addLocalConfiguration(StringJoiner command) {
     if (diagnosis.localConfigurationFile() != null) {
       command.add("--local-config").add(quoteArgument(diagnosis.localConfigurationFile()));
     } else if (diagnosis.localPrograms()
@@ -103,7 +156,7 @@ public final class RerunCommand {
       // The file was an agent's or is not recorded, so the user substitutes its name.
       command.add("--local-config FILE");
     }
-    return command.add("--output").add(quoteArgument("out/" + outputName)).toString();
+    return command;
   }
 
   private static String parseKey(String override) {

@@ -143,6 +143,19 @@ class UntilAnswerTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void completeCampaignSaysThatATighterBoundNeedsAnotherOne() throws IOException {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startCampaign("--until-answer", "--bound=96%", "--require=yes");
+    finishCleanTrials(1);
+    campaign.awaitExit(0);
+
+    assertThat(startCampaign("--resume", "--bound=50%", "--require=yes").awaitExit(5).readStderr())
+        .contains("A yes at 50% lacks trials, and a complete campaign gets none")
+        .doesNotContain("unlikely");
+    assertThat(fixture.readStatus("night")).contains("Complete: 1 of 1 trials finished");
+  }
+
+  @Test
   void campaignWithFixedRepeatsIsNotContinuedUntilAnAnswer() throws IOException {
     fixture.writeCampaign(1, 0, LOAD);
     startCampaign("--deadline=1s").awaitExit(5);
