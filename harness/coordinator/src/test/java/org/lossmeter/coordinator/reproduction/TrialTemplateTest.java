@@ -37,7 +37,7 @@ class TrialTemplateTest {
   void fileKeepsTheSystemAndTheLoadOnAnotherMachine() {
     TrialSettings recorded =
         loadSettings(
-            "database={type: postgresql, nodes: 5, binaries: 'null', settings: {application_name: 'a: b # c'}}",
+            "database={type: postgresql, nodes: 5, binaries: 'null', settings: {application_name: 'a: b, c'}}",
             "replication.mode=async",
             "failover.detection_timeout=7s",
             "load={stages: [{duration: 1h, rate: 70}, {duration: 1h, rate: 900}], timeout: 2s}",

@@ -63,7 +63,8 @@ class ReproduceTest extends SimulatedCampaignFixture {
   }
 
   private static boolean losesWrites(TrialSettings settings) {
-    return settings.replication().mode() == ReplicationMode.ASYNC && settings.fault().steps().stream().anyMatch(FaultStep::affectsLinks);
+    return settings.replication().mode() == ReplicationMode.ASYNC
+ && settings.fault().steps().stream().map(FaultStep::action).toList().containsAll(List.of(Action.LINK_STALL, Action.SIGNAL));
   }
 
   /** Finishes each trial that the command starts, and returns its stdout. */
