@@ -1,6 +1,5 @@
 package org.lossmeter.cli;
 
-import org.lossmeter.report.view.RerunCommand;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialText;
+import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.TrialResult;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,6 +1,5 @@
 package org.lossmeter.cli;
 
-import org.lossmeter.report.view.RerunCommand;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignReport;
 import org.lossmeter.report.ReportFormat;
+import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.Answer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -118,7 +118,10 @@ final class ReportCommand implements Callable<Integer> {
     }
     String text = format.renderReport(report);
     // With --output, stdout has the bytes of the stored file.
-    StandardOutput.printText(format == ReportFormat.TEXT && outputDirectory == null ? RerunCommand.insertDirectory(text, Path.of("")) : text);
+    StandardOutput.printText(
+        format == ReportFormat.TEXT && outputDirectory == null
+            ? RerunCommand.insertDirectory(text, Path.of(""))
+            : text);
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
       // It comes first, because it identifies the other files as a report.

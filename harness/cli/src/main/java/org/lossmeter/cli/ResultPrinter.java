@@ -1,8 +1,8 @@
 package org.lossmeter.cli;
 
-import org.lossmeter.report.view.RerunCommand;
 import java.nio.file.Path;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.view.RerunCommand;
 import picocli.CommandLine.Model.CommandSpec;
 
 /** Prints the end of a trial's or a campaign's output. */
@@ -13,7 +13,9 @@ final class ResultPrinter {
     Path report = outputDirectory.resolve(TrialFiles.REPORT).toAbsolutePath().normalize();
     spec.commandLine()
         .getOut()
-        .printf("%s%n%nReport: %s%n", RerunCommand.insertDirectory(summary, outputDirectory).stripTrailing(), report)
+        .printf(
+            "%s%n%nReport: %s%n",
+            RerunCommand.insertDirectory(summary, outputDirectory).stripTrailing(), report)
         .flush();
   }
 }

@@ -3,26 +3,34 @@ package org.lossmeter.report;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.report.view.RerunCommand;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.rules.legacy.LegacyImporter;
 
 /**
  * Compares report files with those that verified results give. An absent file claims nothing, and
  * passes. Another build may word a report differently, so its reports are noted as unchecked.
  */
 final class StoredReports {
+  private static final Set<ReportFormat> PROSE_FORMATS =
+      Set.of(ReportFormat.TEXT, ReportFormat.MARKDOWN, ReportFormat.HTML);
+  private static final Pattern LEGACY_YES = Pattern.compile("(?m)Profile [^\\n<]*: yes($|[<*])");
+
   private interface Renderer {
     String renderReport() throws IOException;
   }
@@ -95,13 +103,37 @@ final class StoredReports {
     return Verification.combine(files);
   }
 
-  /** Counts the report files of a campaign of formats 1 to 7, which an earlier build wrote. */
-  static Verification countLegacyReports(Path directory) {
-    return Verification.combine(
-        Arrays.stream(ReportFormat.values())
-            .filter(format -> Files.exists(directory.resolve(format.getFileName())))
-            .map(format -> Verification.UNCHECKED_REPORT)
-            .toList());
+  /**
+   * No build renders the reports of formats 1 to 7 any more. Those of format 7 must state the
+   * stored verdict, and no yes unless one is stored. The rest of their content stays unchecked.
+   */
+  static Verification verifyLegacyReports(LegacyCampaign campaign) throws IOException {
+    JsonNode stored = campaign.document();
+    boolean hasYes =
+        stored.path("profiles").findValuesAsText("answer").contains(Answer.YES.getLabel());
+    List<Verification> files = new ArrayList<>();
+    for (ReportFormat format : ReportFormat.values()) {
+      Path file = campaign.directory().resolve(format.getFileName());
+      if (!Files.exists(file)) {
+        continue;
+      }
+      boolean contradicts = false;
+      if (stored.path("format_version").asInt() == LegacyImporter.LAST_FORMAT_VERSION
+          && PROSE_FORMATS.contains(format)) {
+        // Markdown escapes the underscore of a verdict.
+        String text = Files.readString(file, ISO_8859_1).replace("\\_", "_");
+        contradicts =
+            !text.contains("Verdict: " + stored.path("verdict").asText())
+                || (!hasYes && LEGACY_YES.matcher(text).find());
+      }
+      files.add(
+          contradicts
+              ? Verification.ofProblem(
+                  format.getFileName()
+                      + " states another verdict or answer than the recordings give")
+              : Verification.UNCHECKED_REPORT);
+    }
+    return Verification.combine(files);
   }
 
   private static Verification verifyFile(

@@ -166,7 +166,7 @@ public record Verification(
         List.of(
             results,
             legacy.isPresent()
-                ? StoredReports.countLegacyReports(campaignDirectory)
+                ? StoredReports.verifyLegacyReports(legacy.get())
                 : StoredReports.verifyCampaignReports(campaignDirectory, campaign)));
   }
 

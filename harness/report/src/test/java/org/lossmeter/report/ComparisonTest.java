@@ -31,6 +31,8 @@ import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Difference;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.settings.ReplicationResolver;
+import org.lossmeter.settings.ServerSizes;
 
 class ComparisonTest {
   @TempDir Path directory;
@@ -240,6 +242,51 @@ class ComparisonTest {
             new ValueChange(
                 ValueChange.Kind.SERVER_FILE, "old_option", "ignored by the server", null),
             new ValueChange(ValueChange.Kind.SERVER_FILE, "size", "1", "1; 2"));
+  }
+
+  @Test
+  void namesEachOptionOfAFailoverTool() throws IOException {
+    setOptions(
+        first,
+        "on",
+        "tool quorum 2",
+        "tool parallel-syncs 1",
+        "tool.conf: hz 10",
+        "tool.conf: timeout 0",
+        "save 60 100");
+    setOptions(
+        second,
+        "on",
+        "tool quorum 3",
+        "tool parallel-syncs 1",
+        "tool.conf: hz 20",
+        "tool.conf: timeout 0",
+        "save 30 100");
+    first.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    second.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles().get(0).changes())
+        .containsExactly(
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "save", "60 100", "30 100"),
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "tool quorum", "2", "3"),
+            new ValueChange(ValueChange.Kind.SERVER_FILE, "tool.conf: hz", "10", "20"));
+  }
+
+  @Test
+  void sizesThatFollowFromAnOptionAreNoChange() throws IOException {
+    for (SyntheticCampaign campaign : List.of(first, second)) {
+      long bytes = campaign == first ? 1 << 20 : 2 << 20;
+      setOptions(campaign, "on", "cache_size = " + bytes);
+      campaign.resolver =
+          stated ->
+              new ReplicationResolver.Resolution(
+                  stated.replication(), null, null, new ServerSizes(bytes, bytes), List.of(), null);
+      campaign.planTrial("safe", ZERO_LOSS).addAttempts(CLEAN);
+    }
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles().get(0).changes())
+        .extracting(ValueChange::name)
+        .containsExactly("cache_size");
   }
 
   @Test

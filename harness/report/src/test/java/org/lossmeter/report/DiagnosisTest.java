@@ -3,7 +3,6 @@ package org.lossmeter.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.report.SyntheticRounds.createEvent;
 
-import org.lossmeter.report.view.RerunCommand;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +34,7 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.report.view.TrialView;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
@@ -369,7 +369,8 @@ class DiagnosisTest {
 
     assertThat(view.formatRerunCommand().orElseThrow()).contains("--local-config FILE");
     assertThat(TrialText.format(view.result()))
-        .containsPattern("Reproduce: .* --local-config FILE").containsPattern("Rerun: .* --local-config FILE");
+        .containsPattern("Reproduce: .* --local-config FILE")
+        .containsPattern("Rerun: .* --local-config FILE");
   }
 
   @Test

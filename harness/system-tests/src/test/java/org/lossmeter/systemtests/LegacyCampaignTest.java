@@ -112,6 +112,26 @@ class LegacyCampaignTest {
     assertThat(LegacyImporter.importUnfinishedAttempt(directory, trial)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "report.txt | Profile async: no;Verdict: loss | 0",
+        "report.txt | Profile async: no;Verdict: zero_loss | 1",
+        "report.md | ### Profile async: yes;## Verdict: loss | 1",
+        "report.html | <h3>Profile async: no</h3><h2>Verdict: loss</h2> | 0",
+        "report.html | <h3>Profile async: yes</h3><h2>Verdict: loss</h2> | 1",
+        "report.html | Yes: zero loss | 1"
+      })
+  void verifyDetectsAnAlteredConclusionInAReportOfFormat7(
+      String name, String lines, int expectedProblemCount) throws IOException {
+    PathUtils.copyDirectory(FIXTURES.resolve("format-7-campaign"), directory);
+    Files.writeString(directory.resolve(name), lines.replace(';', '\n'));
+
+    assertThat(Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems())
+        .hasSize(expectedProblemCount);
+  }
+
   @Test
   void verifyDetectsAlteredBounds() throws IOException {
     PathUtils.copyDirectory(FIXTURES.resolve("format-3-campaign"), directory);

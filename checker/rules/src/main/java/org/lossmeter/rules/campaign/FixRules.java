@@ -16,7 +16,8 @@ public final class FixRules {
   private FixRules() {}
 
   /**
-   * One lost write rejects the change. Its acceptance needs a clearly lower share of losing rounds, enough clean ones, and no round that may hide a loss.
+   * One lost write rejects the change. Its acceptance needs a clearly lower share of losing rounds,
+   * enough clean ones, and no round that may hide a loss.
    *
    * @param unchanged the trials of the reduced steps without the change
    * @param changed the trials of the same steps with the change
@@ -42,7 +43,11 @@ public final class FixRules {
     boolean losesLessOften =
         ComparisonRules.compareLossRates(unchanged, changed, correlation).direction()
             == Difference.Direction.LOWER;
-    return losesLessOften && !mayHideLoss && RowRules.sumTrials(changed).countConclusive() >= MIN_CLEAN_ROUNDS ? FixDecision.ACCEPTED : FixDecision.UNDECIDED;
+    return losesLessOften
+            && !mayHideLoss
+            && RowRules.sumTrials(changed).countConclusive() >= MIN_CLEAN_ROUNDS
+        ? FixDecision.ACCEPTED
+        : FixDecision.UNDECIDED;
   }
 
   /** Returns the rounds that began, whether or not they were conclusive. */

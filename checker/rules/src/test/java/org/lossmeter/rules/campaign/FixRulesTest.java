@@ -28,14 +28,21 @@ class FixRulesTest {
     "4, 5, 1, REJECTED",
     "0, 1, 1, REJECTED"
   })
-  void acceptsOnlyManyCleanRoundsBesideAFrequentLoss(int unchangedLossCount, int trialCount, int lossCount, FixDecision expected) {
-    assertThat(FixRules.decideFix(createTrials(5, unchangedLossCount), createTrials(trialCount, lossCount), List.of(), CORRELATION))
+  void acceptsOnlyManyCleanRoundsBesideAFrequentLoss(
+      int unchangedLossCount, int trialCount, int lossCount, FixDecision expected) {
+    assertThat(
+            FixRules.decideFix(
+                createTrials(5, unchangedLossCount),
+                createTrials(trialCount, lossCount),
+                List.of(),
+                CORRELATION))
         .isEqualTo(expected);
   }
 
   @Test
   void lossUnderTheOriginalStepsRejects() {
-    assertThat(FixRules.decideFix(LOSING, CLEAN, createTrials(1, 1), CORRELATION)).isEqualTo(FixDecision.REJECTED);
+    assertThat(FixRules.decideFix(LOSING, CLEAN, createTrials(1, 1), CORRELATION))
+        .isEqualTo(FixDecision.REJECTED);
   }
 
   @Test
@@ -52,16 +59,20 @@ class FixRulesTest {
   @Test
   void roundThatMayHideALossPreventsAcceptance() {
     assertThat(decideWithTrial(attempt -> {})).containsOnly(FixDecision.ACCEPTED);
-    assertThat(decideWithTrial(CampaignModel.Attempt::leaveRoundUnresolved)).containsOnly(FixDecision.UNDECIDED);
-    assertThat(decideWithTrial(CampaignModel.Attempt::endInvalid)).containsOnly(FixDecision.UNDECIDED);
-    assertThat(decideWithTrial(attempt -> attempt.logOnlyAcks = 1)).containsOnly(FixDecision.UNDECIDED);
+    assertThat(decideWithTrial(CampaignModel.Attempt::leaveRoundUnresolved))
+        .containsOnly(FixDecision.UNDECIDED);
+    assertThat(decideWithTrial(CampaignModel.Attempt::endInvalid))
+        .containsOnly(FixDecision.UNDECIDED);
+    assertThat(decideWithTrial(attempt -> attempt.logOnlyAcks = 1))
+        .containsOnly(FixDecision.UNDECIDED);
   }
 
   /** Returns the decisions with a further trial of the reduced steps, and of the original ones. */
   private static List<FixDecision> decideWithTrial(Consumer<CampaignModel.Attempt> change) {
     List<TrialSummary> trial = new CampaignModel().addTrial(change).trials;
     return List.of(
-        FixRules.decideFix(LOSING, Stream.concat(CLEAN.stream(), trial.stream()).toList(), List.of(), CORRELATION),
+        FixRules.decideFix(
+            LOSING, Stream.concat(CLEAN.stream(), trial.stream()).toList(), List.of(), CORRELATION),
         FixRules.decideFix(LOSING, CLEAN, trial, CORRELATION));
   }
 

@@ -120,7 +120,7 @@ final class ProgressPublisher {
                   seal.sealedAt(),
                   manifests.isComplete() ? ", and has no trial left" : ""));
     }
-    if (progress.queuedTrials() > 0 && !manifests.isComplete()) {
+    if (progress.queuedTrials() > 0) {
       Cancellation cancellation = context.getCancellation();
       context.logLine(
           "Stopped %s: %s. Continue with --resume."
@@ -132,7 +132,10 @@ final class ProgressPublisher {
     } else if (context.identity().goal().untilAnswer()
         && result.profiles().stream().anyMatch(profile -> profile.answer() == Answer.NOT_YET)) {
       context.logLine(
-          "Stopped without an answer, because further trials are unlikely to give one. The report names the obstacles.");
+          queue.countQueuedTrials() > 0
+              ? "A yes at %s lacks trials, and a complete campaign gets none. Start another campaign in a new --output, and pool both with report."
+                  .formatted(Phrases.formatPercent(result.targetBound()))
+              : "Stopped without an answer, because further trials are unlikely to give one. The report names the obstacles.");
     }
     return result;
   }
@@ -158,11 +161,13 @@ final class ProgressPublisher {
           name, new AttemptDirectory(context.directory().resolve(name)).countSegments());
     }
     List<CampaignStatus.RunningAttempt> attempts = running.describeAttempts();
+    // A complete campaign never starts the trials that a tighter --bound lacks.
+    int excludedCount = manifests.isComplete() ? queue.countQueuedTrials() : 0;
     CampaignProgress progress =
         new CampaignProgress(
-            queue.countPlannedTrials(),
+            queue.countPlannedTrials() - excludedCount,
             queue.countFinishedTrials(),
-            queue.countQueuedTrials(),
+            queue.countQueuedTrials() - excludedCount,
             context.getFleet().listAgents().size(),
             context.getFleet().listAvailableMachines().size(),
             context.getFleet().listMachineStatuses(),

@@ -48,7 +48,9 @@ class StepSearchTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void lengthensAWaitThatRarelyOutlastsATimeout(int seed) throws Exception {
-    Model model = new Model(seed, steps -> !isCutOff(steps) ? 0 : sumWaits(steps).toMillis() > 1_200 ? 1 : 0.05);
+    Model model =
+        new Model(
+            seed, steps -> !isCutOff(steps) ? 0 : sumWaits(steps).toMillis() > 1_200 ? 1 : 0.05);
 
     StepList steps = model.searchSteps();
 
@@ -74,11 +76,15 @@ class StepSearchTest {
   }
 
   private static boolean isCutOff(List<FaultStep> steps) {
-    return steps.stream().anyMatch(FaultStep::affectsLinks) && steps.stream().anyMatch(step -> step.trigger() != null);
+    return steps.stream().anyMatch(FaultStep::affectsLinks)
+        && steps.stream().anyMatch(step -> step.trigger() != null);
   }
 
   private static Duration sumWaits(List<FaultStep> steps) {
-    return steps.stream().filter(step -> step.action() == Action.WAIT).map(FaultStep::duration).reduce(Duration.ZERO, Duration::plus);
+    return steps.stream()
+        .filter(step -> step.action() == Action.WAIT)
+        .map(FaultStep::duration)
+        .reduce(Duration.ZERO, Duration::plus);
   }
 
   private static final class Model implements Experiment {
@@ -116,9 +122,12 @@ class StepSearchTest {
     }
 
     @Override
-    public List<Measurement> measureCandidates(String purpose, List<StepList> candidates, int trialCount) {
+    public List<Measurement> measureCandidates(
+        String purpose, List<StepList> candidates, int trialCount) {
       remainingTrialCount -= candidates.size() * trialCount;
-      return candidates.stream().map(steps -> runRounds(steps, trialCount * TrialTemplate.ROUND_COUNT)).toList();
+      return candidates.stream()
+          .map(steps -> runRounds(steps, trialCount * TrialTemplate.ROUND_COUNT))
+          .toList();
     }
 
     private Measurement runRounds(StepList steps, int roundCount) {

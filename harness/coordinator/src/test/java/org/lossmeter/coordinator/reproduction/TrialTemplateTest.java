@@ -28,8 +28,12 @@ class TrialTemplateTest {
 
       TrialSettings settings = createVariant(recorded).resolveSettings(StepList.of(steps));
 
-      assertThat(RoundDraw.drawRound(settings, 1).steps()).usingRecursiveComparison().ignoringFields("name").isEqualTo(steps);
-      assertThat(settings.fault().requiresFailover()).isEqualTo(recorded.fault().requiresFailover());
+      assertThat(RoundDraw.drawRound(settings, 1).steps())
+          .usingRecursiveComparison()
+          .ignoringFields("name")
+          .isEqualTo(steps);
+      assertThat(settings.fault().requiresFailover())
+          .isEqualTo(recorded.fault().requiresFailover());
     }
   }
 
@@ -45,9 +49,14 @@ class TrialTemplateTest {
             "harness_faults=[{at: 30m, steps: {action: signal, signal: kill, target: worker-1}},"
                 + " {steps: {action: signal, signal: kill, target: failover-manager}}]");
 
-    TrialSettings settings = createVariant(recorded).resolveSettings(StepList.of(recorded.fault().steps()));
+    TrialSettings settings =
+        createVariant(recorded).resolveSettings(StepList.of(recorded.fault().steps()));
 
-    assertThat(settings).usingRecursiveComparison().ignoringFields("seed", "fault.count", "harnessFaults", "load.duration", "load.stages", "load.rate").isEqualTo(recorded);
+    assertThat(settings)
+        .usingRecursiveComparison()
+        .ignoringFields(
+            "seed", "fault.count", "harnessFaults", "load.duration", "load.stages", "load.rate")
+        .isEqualTo(recorded);
     assertThat(settings.load().rate()).isEqualTo(900);
     assertThat(settings.harnessFaults()).containsExactly(recorded.harnessFaults().get(1));
   }
@@ -57,9 +66,15 @@ class TrialTemplateTest {
     TrialSettings recorded = loadSettings("replication.mode=async");
     TrialTemplate template = createVariant(recorded).template();
 
-    SettingsVariant variant = new SettingsVariant(template.removeSettings(List.of("replication.mode")), List.of(), 1, ReplicationResolver.NONE);
+    SettingsVariant variant =
+        new SettingsVariant(
+            template.removeSettings(List.of("replication.mode")),
+            List.of(),
+            1,
+            ReplicationResolver.NONE);
 
-    assertThat(variant.resolveSettings(StepList.of(recorded.fault().steps())).replication().mode()).isEqualTo(ReplicationMode.SEMI_SYNC);
+    assertThat(variant.resolveSettings(StepList.of(recorded.fault().steps())).replication().mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
     assertThatThrownBy(() -> template.removeSettings(List.of("replication.mod")))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("replication.mode");
@@ -74,6 +89,10 @@ class TrialTemplateTest {
   }
 
   static SettingsVariant createVariant(TrialSettings recorded) {
-    return new SettingsVariant(TrialTemplate.of(recorded, SettingsLoader.formatOverrides(recorded)), List.of(), 1, ReplicationResolver.NONE);
+    return new SettingsVariant(
+        TrialTemplate.of(recorded, SettingsLoader.formatOverrides(recorded)),
+        List.of(),
+        1,
+        ReplicationResolver.NONE);
   }
 }

@@ -53,10 +53,11 @@ public record ComparisonSide(
         .toList();
   }
 
-  /** Omits a preset's steps, which follow from the other settings. */
+  /** Omits a preset's steps and the servers' sizes, which follow from other settings. */
   Map<String, String> readSettings(CampaignRow row) {
     Map<String, String> values =
         RecordedSettings.flattenSettings(RecordedSettings.findSettings(row, settingsByDigest));
+    values.keySet().removeIf(name -> name.startsWith("database.sizes."));
     if (FaultReader.isPreset(row.fault())) {
       values.remove("fault.steps");
     }

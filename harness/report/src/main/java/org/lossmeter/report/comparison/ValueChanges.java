@@ -24,8 +24,13 @@ import org.lossmeter.result.TrialSummary;
 
 /** Names each setting, version and assumption that differs between two profiles. */
 final class ValueChanges {
-  /** Splits an option in any server's syntax into its name and its value. */
-  private static final Pattern OPTION = Pattern.compile("(\\S+?)(?: = |: | )(.*)", Pattern.DOTALL);
+  /**
+   * Splits an option in any server's syntax into its name and its value. A word or a file's name
+   * that precedes the name of a failover tool's option is part of it.
+   */
+  private static final Pattern OPTION =
+      Pattern.compile(
+          "((?:\\S+\\.conf: |[a-z]+ (?=[a-z-]+ \\d+$))?\\S+?)(?: = |: | )(.*)", Pattern.DOTALL);
 
   /** An adapter's remark on an option, followed by the option's name. */
   private static final Pattern REMARK = Pattern.compile("^# ([^:]+): (\\S+)");

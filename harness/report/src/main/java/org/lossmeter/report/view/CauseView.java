@@ -61,8 +61,10 @@ public record CauseView(Diagnosis.Explanation explanation) {
     paragraphs.addAll(listParagraphs());
     paragraphs.add(Paragraph.of("Settings", fix.describeSettings()));
     boolean hasFix = !fix.overrides().isEmpty();
-    paragraphs.add(new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Test the fix" : "Reproduce", reproduction));
-    paragraphs.add(new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Rerun with the fix" : "Rerun", rerun));
+    paragraphs.add(
+        new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Test the fix" : "Reproduce", reproduction));
+    paragraphs.add(
+        new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Rerun with the fix" : "Rerun", rerun));
     return paragraphs;
   }
 

@@ -2,12 +2,12 @@ package org.lossmeter.report.view;
 
 import static org.lossmeter.common.Numbers.formatCount;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -92,12 +92,29 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
     Fix fix = createFix();
     AttemptSummary attempt = worst.attempt();
     Optional<RerunCommand> command =
-        RerunCommand.of(Objects.requireNonNull(settingsByDigest.get(worst.trial().settingsDigest())), attempt.evidence().seed(), attempt.diagnosis());
+        RerunCommand.of(
+            Objects.requireNonNull(settingsByDigest.get(worst.trial().settingsDigest())),
+            attempt.evidence().seed(),
+            attempt.diagnosis());
     boolean rateMeasured = attempt.evidence().measuredRate() != null;
     List<Paragraph> paragraphs =
-        new CauseView(worst.explanation()).listParagraphs(extent, fix,
-           command.map(rerun -> rerun.formatReproduction(attempt.directory(), attempt.counts(), worst.explanation(), fix, rateMeasured)).orElse(""),
-           command.map(rerun -> rerun.addFix(fix).formatCommand("test-" + attempt.attemptId())).orElse(""));
+        new CauseView(worst.explanation())
+            .listParagraphs(
+                extent,
+                fix,
+                command
+                    .map(
+                        rerun ->
+                            rerun.formatReproduction(
+                                attempt.directory(),
+                                attempt.counts(),
+                                worst.explanation(),
+                                fix,
+                                rateMeasured))
+                    .orElse(""),
+                command
+                    .map(rerun -> rerun.addFix(fix).formatCommand("test-" + attempt.attemptId()))
+                    .orElse(""));
     if (!fix.overrides().isEmpty()) {
       paragraphs.add(
           Paragraph.of(

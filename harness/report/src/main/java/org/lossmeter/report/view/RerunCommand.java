@@ -1,9 +1,7 @@
 package org.lossmeter.report.view;
 
-import org.lossmeter.result.Counts;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +9,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.report.campaign.RecordedSettings;
+import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.settings.TrialSettings;
 
-/** Builds the shell commands that run a trial again with the same seed, or reproduce its loss. Immutable. */
+/**
+ * Builds the shell commands that run a trial again with the same seed, or reproduce its loss.
+ * Immutable.
+ */
 public final class RerunCommand {
   /** A distribution's launcher is on PATH. That of a source checkout sets the property. */
   private static final String LAUNCHER = System.getProperty("lossmeter.launcher", "lossmeter");
@@ -43,14 +46,17 @@ public final class RerunCommand {
 
   /** Returns {@code text} with the commands that a distribution's launcher would have written. */
   public static String normalizeLauncher(String text) {
-    return text.replace("./lossmeter trial ", "lossmeter trial ").replace("./lossmeter reproduce ", "lossmeter reproduce ");
+    return text.replace("./lossmeter trial ", "lossmeter trial ")
+        .replace("./lossmeter reproduce ", "lossmeter reproduce ");
   }
 
   /** Completes the commands of {@code text}, which is a report on {@code directory}. */
   public static String insertDirectory(String text, Path directory) {
     String path = directory.toString();
-    String argument = quoteArgument(path.isEmpty() ? "." : path.startsWith("-") ? "./" + path : path);
-    return text.replace(REPRODUCE + DIRECTORY_PLACEHOLDER, REPRODUCE + argument).replace(DIRECTORY_COMMENT, "");
+    String argument =
+        quoteArgument(path.isEmpty() ? "." : path.startsWith("-") ? "./" + path : path);
+    return text.replace(REPRODUCE + DIRECTORY_PLACEHOLDER, REPRODUCE + argument)
+        .replace(DIRECTORY_COMMENT, "");
   }
 
   /** Returns empty if this build cannot decode {@code recordedSettings}. */
@@ -89,18 +95,31 @@ public final class RerunCommand {
    *
    * @param attemptDirectory relative to the report's directory; empty for the report of a trial
    */
-  String formatReproduction(String attemptDirectory, @Nullable Counts counts, Diagnosis.Explanation explanation, Fix fix, boolean rateMeasured) {
-    if (counts == null || counts.acknowledgedLogOnly() > 0 || settings.database().cluster() != null || settings.fault().steps().isEmpty()) {
+  String formatReproduction(
+      String attemptDirectory,
+      @Nullable Counts counts,
+      Diagnosis.Explanation explanation,
+      Fix fix,
+      boolean rateMeasured) {
+    if (counts == null
+        || counts.acknowledgedLogOnly() > 0
+        || settings.database().cluster() != null
+        || settings.fault().steps().isEmpty()) {
       return "";
     }
     StringJoiner command = new StringJoiner(" ");
-    command.add(REPRODUCE + DIRECTORY_PLACEHOLDER + (attemptDirectory.isEmpty() ? "" : "/" + quoteArgument(attemptDirectory)));
+    command.add(
+        REPRODUCE
+            + DIRECTORY_PLACEHOLDER
+            + (attemptDirectory.isEmpty() ? "" : "/" + quoteArgument(attemptDirectory)));
     command.add("--round " + explanation.rounds().get(0));
     List<String> derivedKeys = listDerivedKeys(fix);
     fix.overrides().stream()
         .filter(override -> !derivedKeys.contains(parseKey(override)))
         .forEach(override -> command.add("--set").add(quoteArgument(override)));
-    derivedKeys.stream().filter(valuesByKey::containsKey).forEach(key -> command.add("--unset " + key));
+    derivedKeys.stream()
+        .filter(valuesByKey::containsKey)
+        .forEach(key -> command.add("--unset " + key));
     if (rateMeasured && !fix.overrides().isEmpty()) {
       command.add("--set " + AUTO_RATE);
     }
@@ -141,7 +160,10 @@ public final class RerunCommand {
   String formatCommand(String outputName) {
     StringJoiner command = new StringJoiner(" ").add(LAUNCHER).add("trial");
     valuesByKey.forEach((key, value) -> command.add("--set").add(quoteArgument(key + "=" + value)));
-    return addLocalConfiguration(command).add("--output").add(quoteArgument("out/" + outputName)).toString();
+    return addLocalConfiguration(command)
+        .add("--output")
+        .add(quoteArgument("out/" + outputName))
+        .toString();
   }
 
   private StringJoiner addLocalConfiguration(StringJoiner command) {

@@ -139,7 +139,20 @@ public record TrialView(TrialResult result) {
                     "Cause: " + explanation.formatTitle(),
                     Verdict.LOSS.getLabel(),
                     new CauseView(explanation)
-                        .listParagraphs(describeExtent(explanation), fix, createRerunCommand().map(rerun -> rerun.formatReproduction("", result.counts(), explanation, fix, AutoRate.wasMeasured(trial))).orElse(""), command),
+                        .listParagraphs(
+                            describeExtent(explanation),
+                            fix,
+                            createRerunCommand()
+                                .map(
+                                    rerun ->
+                                        rerun.formatReproduction(
+                                            "",
+                                            result.counts(),
+                                            explanation,
+                                            fix,
+                                            AutoRate.wasMeasured(trial)))
+                                .orElse(""),
+                            command),
                     Table.EMPTY,
                     null))
         .toList();

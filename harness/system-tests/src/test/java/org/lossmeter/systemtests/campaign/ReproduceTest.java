@@ -28,19 +28,46 @@ class ReproduceTest extends SimulatedCampaignFixture {
 
   @Test
   void reducesALossAndTestsChangesAgainstIt() throws Exception {
-    runCommand(3, ReproduceTest::losesWrites, "trial", "--output=source", "--set=load={" + LOAD + "}", "--set=replication.mode=async", "--set=" + STEPS);
+    runCommand(
+        3,
+        ReproduceTest::losesWrites,
+        "trial",
+        "--output=source",
+        "--set=load={" + LOAD + "}",
+        "--set=replication.mode=async",
+        "--set=" + STEPS);
 
     assertThat(runCommand(3, ReproduceTest::losesWrites, "reproduce", "source", "--output=reduced"))
         .startsWith("Reproduced: 2 steps lost writes in");
-    TrialSettings reduced = SettingsLoader.load(directory.resolve("reduced/trial.yaml"), List.of(), 1);
-    assertThat(reduced.fault().steps()).extracting(FaultStep::action).containsExactly(Action.LINK_STALL, Action.SIGNAL);
+    TrialSettings reduced =
+        SettingsLoader.load(directory.resolve("reduced/trial.yaml"), List.of(), 1);
+    assertThat(reduced.fault().steps())
+        .extracting(FaultStep::action)
+        .containsExactly(Action.LINK_STALL, Action.SIGNAL);
     assertThat(reduced.replication().mode()).isEqualTo(ReplicationMode.ASYNC);
 
-    assertThat(runCommand(3, ReproduceTest::losesWrites, "reproduce", "reduced", "--output=other", "--set=load.keys=5"))
+    assertThat(
+            runCommand(
+                3,
+                ReproduceTest::losesWrites,
+                "reproduce",
+                "reduced",
+                "--output=other",
+                "--set=load.keys=5"))
         .contains("Fix rejected: load.keys=5");
-    assertThat(runCommand(0, ReproduceTest::losesWrites, "reproduce", "reduced", "--output=fix", "--unset=replication.mode"))
+    assertThat(
+            runCommand(
+                0,
+                ReproduceTest::losesWrites,
+                "reproduce",
+                "reduced",
+                "--output=fix",
+                "--unset=replication.mode"))
         .contains("Fix accepted: the default of replication.mode");
-    JsonNode fix = Json.getMapper().readTree(directory.resolve("fix/reproduction.json").toFile()).required("fix");
+    JsonNode fix =
+        Json.getMapper()
+            .readTree(directory.resolve("fix/reproduction.json").toFile())
+            .required("fix");
     assertThat(fix.requiredAt("/loss_rate/a/value").asDouble()).isEqualTo(1);
     assertThat(fix.requiredAt("/rounds_with_loss").asInt()).isZero();
   }
@@ -52,30 +79,47 @@ class ReproduceTest extends SimulatedCampaignFixture {
     runCommand(3, settings -> true, "trial", "--output=source", "--set=load={" + LOAD + "}");
     runCommand(3, settings -> true, "reproduce", "source", "--output=reduced");
 
-    runCommand(0, settings -> false, "campaign", "campaign.yaml", "--output=night", "--bound=96%", "--require=yes");
+    runCommand(
+        0,
+        settings -> false,
+        "campaign",
+        "campaign.yaml",
+        "--output=night",
+        "--bound=96%",
+        "--require=yes");
 
     fixture.runCommand(2, "report", "night", "reduced");
-    assertThat(fixture.runCommand(2, "reproduce", "night")).contains("no finished attempt that lost a write");
-    assertThat(fixture.runCommand(2, "reproduce", "source", "--round=2")).contains("rounds that lost writes: [1]");
-    assertThat(fixture.runCommand(2, "reproduce", "source", "--set=fault.count=1")).contains("cannot change fault.count");
-    assertThat(fixture.runCommand(2, "reproduce", "source", "--set=replication.mod=sync")).contains("replication.mode");
+    assertThat(fixture.runCommand(2, "reproduce", "night"))
+        .contains("no finished attempt that lost a write");
+    assertThat(fixture.runCommand(2, "reproduce", "source", "--round=2"))
+        .contains("rounds that lost writes: [1]");
+    assertThat(fixture.runCommand(2, "reproduce", "source", "--set=fault.count=1"))
+        .contains("cannot change fault.count");
+    assertThat(fixture.runCommand(2, "reproduce", "source", "--set=replication.mod=sync"))
+        .contains("replication.mode");
     assertThat(directory.resolve("out")).doesNotExist();
   }
 
   private static boolean losesWrites(TrialSettings settings) {
     return settings.replication().mode() == ReplicationMode.ASYNC
- && settings.fault().steps().stream().map(FaultStep::action).toList().containsAll(List.of(Action.LINK_STALL, Action.SIGNAL));
+        && settings.fault().steps().stream()
+            .map(FaultStep::action)
+            .toList()
+            .containsAll(List.of(Action.LINK_STALL, Action.SIGNAL));
   }
 
   /** Finishes each trial that the command starts, and returns its stdout. */
-  private String runCommand(int expectedExitCode, Predicate<TrialSettings> losing, String... arguments) throws IOException, InterruptedException {
+  private String runCommand(
+      int expectedExitCode, Predicate<TrialSettings> losing, String... arguments)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addAll(fleet.listOptions());
     try (LossmeterProcess process = new LossmeterProcess(directory, command)) {
       long endNanos = System.nanoTime() + LossmeterProcess.TIMEOUT.toNanos();
       while (process.getHandle().isAlive() && System.nanoTime() < endNanos) {
         List<SimulatedController> controllers = fleet.awaitControllers(0);
-        for (SimulatedController controller : controllers.subList(finishedCount, controllers.size())) {
+        for (SimulatedController controller :
+            controllers.subList(finishedCount, controllers.size())) {
           controller.finishAttempt(losing.test(controller.getPlan().settings()) ? 7 : 0);
         }
         finishedCount = controllers.size();

@@ -152,7 +152,7 @@ class UntilAnswerTest extends SimulatedCampaignFixture {
     assertThat(startCampaign("--resume", "--bound=50%", "--require=yes").awaitExit(5).readStderr())
         .contains("A yes at 50% lacks trials, and a complete campaign gets none")
         .doesNotContain("unlikely");
-    assertThat(fixture.readStatus("night")).contains("Complete: 1 of 1 trials finished");
+    assertThat(fixture.readStatus("night")).contains("Complete: 1 of 1 trial finished");
   }
 
   @Test
