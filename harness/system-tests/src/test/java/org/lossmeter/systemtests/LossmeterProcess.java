@@ -57,7 +57,12 @@ public final class LossmeterProcess implements AutoCloseable {
             .start();
   }
 
+  /** A benchmark names a distribution's launcher, whose JVM options differ by command. */
   public static List<String> buildLauncher() {
+    String launcher = System.getProperty("benchmark.launcher");
+    if (launcher != null) {
+      return List.of(launcher);
+    }
     return JavaCommands.buildCommand(
         new LaunchCommand.JavaMain(Main.class.getName(), 1024, 256), JitMode.QUICK);
   }

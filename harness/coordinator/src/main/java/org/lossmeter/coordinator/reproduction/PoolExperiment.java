@@ -149,7 +149,7 @@ final class PoolExperiment implements Experiment {
   }
 
   private long countBatches(int trialCount) {
-    return (trialCount + slotCount - 1) / slotCount;
+    return (trialCount + slotCount - 1L) / slotCount;
   }
 
   private Duration scaleTrialDuration(double factor) {

@@ -25,9 +25,7 @@ public record Reproduction(
   static final String FILE_NAME = "reproduction.json";
   static final int FORMAT_VERSION = 1;
 
-  /**
-   * @param rounds includes the inconclusive ones
-   */
+  /** What {@code steps} lost. {@code rounds} includes the inconclusive ones. */
   public record Sample(StepList steps, int rounds, int roundsWithLoss) {
     static Sample of(Measurement measurement) {
       return new Sample(
