@@ -34,6 +34,7 @@ final class AttemptDeadline {
   private static final int MAX_SETTLE_COUNT = 4;
 
   private final TrialSettings settings;
+  private final Duration stepTimeoutSum;
   private Duration loadDuration;
   private long sentCount;
   private int round = 1;
@@ -41,6 +42,12 @@ final class AttemptDeadline {
 
   AttemptDeadline(TrialSettings settings) {
     this.settings = settings;
+    this.stepTimeoutSum =
+        Stream.concat(
+                settings.fault().steps().stream(),
+                settings.harnessFaults().stream().flatMap(fault -> fault.steps().stream()))
+            .map(step -> computeStepTimeout(settings, step))
+            .reduce(Duration.ZERO, Duration::plus);
     this.loadDuration =
         Collections.max(List.of(settings.load().computeDuration(), settings.computeFaultOffset()));
   }
@@ -81,15 +88,11 @@ final class AttemptDeadline {
             .plus(loadDuration.dividedBy(2))
             .plus(settings.load().computeOutcomeTimeout())
             .plus(failover.deadline().plus(failover.settleTime()).multipliedBy(MAX_SETTLE_COUNT));
-    return Stream.concat(
-            settings.fault().steps().stream(),
-            settings.harnessFaults().stream().flatMap(fault -> fault.steps().stream()))
-        .map(this::computeStepTimeout)
-        .reduce(phases, Duration::plus);
+    return phases.plus(stepTimeoutSum);
   }
 
   /** Any step's effect may be held, or its condition awaited, until {@code failover.deadline}. */
-  private Duration computeStepTimeout(FaultStep step) {
+  private static Duration computeStepTimeout(TrialSettings settings, FaultStep step) {
     return settings
         .failover()
         .deadline()
