@@ -1,5 +1,6 @@
 package org.lossmeter.rules.history;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,11 @@ public final class RunningFindings {
   private final Set<Integer> shortfallRounds = new HashSet<>();
 
   /**
+   * The rounds that the next segment is judged with. A large one yields to other uses of memory.
+   */
+  private final NavigableMap<Integer, SoftReference<DecodedRound>> recentRounds = new TreeMap<>();
+
+  /**
    * Judges the segments that are new in {@code segments}, and returns the findings that changed.
    */
   public List<RoundFindings> judgeNewSegments(SegmentSource segments) {
@@ -70,12 +76,24 @@ public final class RunningFindings {
     return Set.copyOf(shortfallRounds);
   }
 
+  private DecodedRound decodeRound(SegmentSource segments, int number) {
+    SoftReference<DecodedRound> known = recentRounds.get(number);
+    DecodedRound round =
+        DecodedRound.decodeRound(segments, number, known == null ? null : known.get());
+    recentRounds.put(number, new SoftReference<>(round));
+    return round;
+  }
+
   private List<RoundFindings> judgeRound(SegmentSource segments, int number) {
     int firstJudged = Math.max(1, number - 1);
     // This round supplies the cut and the row count at which the judged ones begin.
     int context = firstJudged - 1;
     int offset = Math.max(0, context - 1);
-    Recording joined = SegmentJoin.joinRounds(segments, offset + 1, number);
+    Recording joined =
+        SegmentJoin.joinRounds(round -> decodeRound(segments, round), offset + 1, number);
+    recentRounds
+        .headMap(segments.getIndex().countClosedRounds() < number ? context : firstJudged)
+        .clear();
     Observations observed = joined.trial().observations();
     HarnessObservation load =
         observed == null || observed.rounds().size() < number - offset

@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Markers;
@@ -15,7 +17,6 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.history.SegmentSource;
 import org.lossmeter.recording.observation.Observations;
-import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
 
@@ -35,21 +36,24 @@ final class SegmentJoin {
 
   /** Joins the rounds {@code first} through {@code last}, and numbers them from 1. */
   static Recording joinRounds(SegmentSource source, int first, int last) {
+    return joinRounds(number -> DecodedRound.decodeRound(source, number, null), first, last);
+  }
+
+  /** Like the other overload, with each round from {@code decoder}. */
+  static Recording joinRounds(IntFunction<DecodedRound> decoder, int first, int last) {
     SegmentJoin join = new SegmentJoin();
     for (int number = first; number < last; number++) {
-      join.appendRound(source, number, /* last= */ false);
+      join.appendRound(decoder.apply(number), /* last= */ false);
     }
-    return join.buildRecording(join.appendRound(source, last, /* last= */ true));
+    return join.buildRecording(join.appendRound(decoder.apply(last), /* last= */ true));
   }
 
   /** Returns the round's latest segment. */
-  private Recording appendRound(SegmentSource source, int number, boolean last) {
-    List<Recording> versions =
-        source.getIndex().listRoundIds(number).stream().map(source::loadSegment).toList();
+  private Recording appendRound(DecodedRound decoded, boolean last) {
     if (!rounds.isEmpty()) {
-      rounds.add(rounds.remove(rounds.size() - 1).withRestore(listRestoreObservations(versions)));
+      rounds.add(rounds.remove(rounds.size() - 1).withRestore(decoded.restore()));
     }
-    Recording segment = versions.get(versions.size() - 1);
+    Recording segment = decoded.latest();
     Observations observed = getObservations(segment);
     RoundObservation round = observed.getRound(1);
     rounds.add(round.withRestore(List.of()));
@@ -58,9 +62,11 @@ final class SegmentJoin {
     selectUntil(endMillis, segment.events(), event -> event.readNumber(Event.MILLIS, 0)).stream()
         .filter(event -> !event.kind().equals(EventKinds.AGENT_PAUSED))
         .forEachOrdered(events::add);
-    addEventsOfKind(EventKinds.AGENT_PAUSED, List.of(segment));
+    // A successor may not get an agent's pause that outlasted a round's read.
+    addNewEvents(
+        segment.events().stream().filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED)));
     if (round.read() == null) {
-      addEventsOfKind(EventKinds.DEADLINE_EXPIRED, versions);
+      addNewEvents(decoded.expiredDeadlines().stream());
     }
     startMillis = endMillis;
     outcomes.appendNewWrites(segment.outcomes());
@@ -74,24 +80,8 @@ final class SegmentJoin {
     return segment;
   }
 
-  /** A controller publishes damage before the ledger has it, so its successor may lack that. */
-  private static List<RestoreObservation> listRestoreObservations(List<Recording> versions) {
-    return versions.stream()
-        .flatMap(version -> getObservations(version).getRound(1).restore().stream())
-        .distinct()
-        .toList();
-  }
-
-  /**
-   * Adds events that a later segment may lack. A successor does not see a deadline expire again if
-   * the rounds have ended, and may not get an agent's pause that outlasted a round's read.
-   */
-  private void addEventsOfKind(String kind, List<Recording> versions) {
-    versions.stream()
-        .flatMap(version -> version.events().stream())
-        .filter(event -> event.kind().equals(kind))
-        .filter(event -> !events.contains(event))
-        .forEachOrdered(events::add);
+  private void addNewEvents(Stream<Event> candidates) {
+    candidates.filter(event -> !events.contains(event)).forEachOrdered(events::add);
   }
 
   private static Observations getObservations(Recording segment) {

@@ -46,7 +46,7 @@ class RunningFindingsTest {
     addRounds(989, 3);
     Work late = measureNextRound();
 
-    assertThat(late.loadedSegmentCount()).isEqualTo(early.loadedSegmentCount()).isEqualTo(3);
+    assertThat(late.loadedSegmentCount()).isEqualTo(early.loadedSegmentCount()).isEqualTo(1);
     assertThat(late.allocatedBytes()).isLessThan(early.allocatedBytes() * 5 / 4);
     assertThat(RoundFindings.sumLossBounds(running.listFindings()))
         .isEqualTo(new LossBounds(3_000, 3_000));
