@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.Recording;
@@ -53,17 +54,32 @@ public final class RunningFindings {
    * Judges the segments that are new in {@code segments}, and returns the findings that changed.
    */
   public List<RoundFindings> judgeNewSegments(SegmentSource segments) {
+    return judgeNewSegments(segments, Integer.MAX_VALUE);
+  }
+
+  /** Like the other overload, but judges at most the first {@code maxRoundCount} pending rounds. */
+  public List<RoundFindings> judgeNewSegments(SegmentSource segments, int maxRoundCount) {
     SegmentIndex index = segments.getIndex();
     NavigableMap<Integer, RoundFindings> changed = new TreeMap<>();
-    for (int number = Math.max(1, judgedIds.size()); number <= index.countRounds(); number++) {
-      SegmentId id = index.findLatest(number).orElseThrow();
-      if (number > judgedIds.size() || !id.equals(judgedIds.get(number - 1))) {
-        judgeRound(segments, number).forEach(round -> changed.put(round.number(), round));
-        judgedIds.subList(number - 1, judgedIds.size()).clear();
-        judgedIds.add(id);
-      }
+    for (int number : streamPendingRounds(index).limit(maxRoundCount).toArray()) {
+      judgeRound(segments, number).forEach(round -> changed.put(round.number(), round));
+      judgedIds.subList(number - 1, judgedIds.size()).clear();
+      judgedIds.add(index.findLatest(number).orElseThrow());
     }
     return List.copyOf(changed.values());
+  }
+
+  /** Returns how many rounds of {@code index} have a segment that is not judged yet. */
+  public int countPendingRounds(SegmentIndex index) {
+    return (int) streamPendingRounds(index).count();
+  }
+
+  private IntStream streamPendingRounds(SegmentIndex index) {
+    return IntStream.rangeClosed(Math.max(1, judgedIds.size()), index.countRounds())
+        .filter(
+            number ->
+                number > judgedIds.size()
+                    || !index.findLatest(number).orElseThrow().equals(judgedIds.get(number - 1)));
   }
 
   /** Returns the findings of each round so far, without its lost writes. */

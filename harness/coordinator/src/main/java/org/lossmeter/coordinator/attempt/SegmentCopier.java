@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.DurableFiles;
@@ -19,6 +20,7 @@ import org.lossmeter.control.SegmentStore;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.recording.history.SegmentIndex;
 import org.lossmeter.rules.history.RunningFindings;
 
 /**
@@ -32,11 +34,23 @@ final class SegmentCopier {
   /** A poll must return before the agents stop the attempt for lack of contact. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * A resumed campaign has a backlog of every round of every attempt. Judging those at once would
+   * delay the polls until the agents stop the attempts, so only a few threads do, for a time each.
+   */
+  private static final Semaphore BACKLOG_PERMITS =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+
+  private static final Duration BACKLOG_TIME_SLICE = Duration.ofSeconds(3);
+  private static final int MAX_UNTHROTTLED_ROUNDS = 2;
+
+  private final Semaphore backlogPermits;
   private final Path directory;
   private final AttemptAgents agents;
   private final RunningFindings checker = new RunningFindings();
   private final Map<Endpoint, Integer> copiedCounts = new HashMap<>();
   private @Nullable SegmentStore store;
+  private boolean copiesDeleted;
   private volatile Findings findings = new Findings(List.of(), Set.of(), 0);
 
   /**
@@ -45,6 +59,11 @@ final class SegmentCopier {
   record Findings(List<RoundFindings> rounds, Set<Integer> shortfallRounds, int segmentCount) {}
 
   SegmentCopier(Path attemptDirectory, AttemptAgents agents) {
+    this(attemptDirectory, agents, BACKLOG_PERMITS);
+  }
+
+  SegmentCopier(Path attemptDirectory, AttemptAgents agents, Semaphore backlogPermits) {
+    this.backlogPermits = backlogPermits;
     this.directory = attemptDirectory;
     this.agents = agents;
   }
@@ -52,15 +71,39 @@ final class SegmentCopier {
   /** Copies what a running attempt has added, and updates the findings. */
   void followSegments(Map<Endpoint, AttemptStatus> statuses) throws IOException {
     copyNewSegments(statuses, POLL_TIMEOUT);
-    int segmentCount = openStore().getIndex().countIds();
-    if (segmentCount > findings.segmentCount()) {
-      for (RoundFindings round : checker.judgeNewSegments(openStore())) {
-        DurableFiles.replaceWithoutSync(
-            Files.createDirectories(directory.resolve(FINDINGS_DIRECTORY))
-                .resolve(String.format(Locale.ROOT, "round-%06d.json", round.number())),
-            Json.toBytes(round));
+    judgeSegments();
+  }
+
+  /** Keeps the earlier findings until the checker has caught up with all segments. */
+  private void judgeSegments() throws IOException {
+    SegmentIndex index = openStore().getIndex();
+    if (copiesDeleted || index.countIds() <= findings.segmentCount()) {
+      return;
+    }
+    if (checker.countPendingRounds(index) <= MAX_UNTHROTTLED_ROUNDS) {
+      writeFindings(checker.judgeNewSegments(openStore()));
+    } else if (backlogPermits.tryAcquire()) {
+      try {
+        long endNanos = System.nanoTime() + BACKLOG_TIME_SLICE.toNanos();
+        do {
+          writeFindings(checker.judgeNewSegments(openStore(), 1));
+        } while (checker.countPendingRounds(index) > 0 && System.nanoTime() - endNanos < 0);
+      } finally {
+        backlogPermits.release();
       }
-      findings = new Findings(checker.listFindings(), checker.listShortfallRounds(), segmentCount);
+    }
+    if (checker.countPendingRounds(index) == 0) {
+      findings =
+          new Findings(checker.listFindings(), checker.listShortfallRounds(), index.countIds());
+    }
+  }
+
+  private void writeFindings(List<RoundFindings> rounds) throws IOException {
+    for (RoundFindings round : rounds) {
+      DurableFiles.replaceWithoutSync(
+          Files.createDirectories(directory.resolve(FINDINGS_DIRECTORY))
+              .resolve(String.format(Locale.ROOT, "round-%06d.json", round.number())),
+          Json.toBytes(round));
     }
   }
 
@@ -76,6 +119,7 @@ final class SegmentCopier {
 
   /** Deletes the copies, which a committed recording supersedes. Later polls copy no more. */
   void deleteCopies() throws IOException {
+    copiesDeleted = true;
     openStore().deleteFiles();
     FileUtils.deleteDirectory(directory.resolve(FINDINGS_DIRECTORY).toFile());
   }

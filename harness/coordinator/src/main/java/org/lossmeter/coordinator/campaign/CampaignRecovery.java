@@ -292,19 +292,24 @@ final class CampaignRecovery {
     if (!stale.isEmpty()) {
       stored.putAll(listStoredAttempts());
     }
+    List<AttemptKey> collected = new ArrayList<>();
     for (Map.Entry<AttemptKey, StoredAttempt> entry : stored.entrySet()) {
       AttemptKey key = entry.getKey();
       // An attempt that outlives this adoption too stays pending, so that the run can end.
       if (unfinished.contains(key) && readoptedKeys.add(key)) {
         running.adoptAttempt(entry.getValue());
       } else if (isCollected(key, entry.getValue())) {
-        collectLateFindings(key, entry.getValue());
+        collected.add(key);
       } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
         AttemptInfo info = AttemptInfo.of(entry.getValue().plan());
         unobserved.addAttempt(info);
         manifests.addOpenAttempt(info);
         running.adoptAttempt(entry.getValue());
       }
+    }
+    // This takes long, and the agents stop a running attempt that no coordinator polls.
+    for (AttemptKey key : collected) {
+      collectLateFindings(key, Objects.requireNonNull(stored.get(key)));
     }
     return unfinished;
   }

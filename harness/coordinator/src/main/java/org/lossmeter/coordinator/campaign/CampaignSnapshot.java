@@ -12,9 +12,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.recording.RecordingWriter;
+import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
@@ -44,7 +47,8 @@ public record CampaignSnapshot(
     List<String> problems) {
 
   public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
-    return read(campaignDirectory, hasCoordinator(campaignDirectory), Set.of());
+    return read(
+        campaignDirectory, hasCoordinator(campaignDirectory), (trialId, directory) -> false);
   }
 
   /** Must not be called by the coordinator itself; see {@link OutputLock#isLocked}. */
@@ -56,17 +60,20 @@ public record CampaignSnapshot(
   /**
    * Does not probe the lock, so the coordinator itself may call it.
    *
-   * @param skippedDirectories attempts that are left out unless they have a recording by now
+   * @param hasNoFinding takes a trial's ID, or null if it is not published, and an attempt's
+   *     relative directory. Such an attempt is not analyzed unless it has a recording that is not
+   *     published
    */
   public static CampaignSnapshot read(
-      Path campaignDirectory, boolean running, Set<String> skippedDirectories) throws IOException {
+      Path campaignDirectory, boolean running, BiPredicate<@Nullable String, String> hasNoFinding)
+      throws IOException {
     CampaignResult published = CampaignFiles.read(campaignDirectory);
     Collector collector = new Collector(campaignDirectory, published, running);
     for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
       collector.problems.add(name + ": progress.json shows findings, but their files are missing");
     }
-    for (String directory : listOpenDirectories(campaignDirectory, published)) {
-      if (!skippedDirectories.contains(directory)
+    for (String directory : listOpenDirectories(campaignDirectory, published, hasNoFinding)) {
+      if (!hasNoFinding.test(null, directory)
           || TrialFiles.hasOutcome(campaignDirectory.resolve(directory))) {
         collector.addDirectory(directory);
       }
@@ -97,7 +104,10 @@ public record CampaignSnapshot(
   }
 
   /** Returns the unlisted attempts, and the invalid ones that a coordinator may have reopened. */
-  private static Set<String> listOpenDirectories(Path campaignDirectory, CampaignResult published)
+  private static Set<String> listOpenDirectories(
+      Path campaignDirectory,
+      CampaignResult published,
+      BiPredicate<@Nullable String, String> hasNoFinding)
       throws IOException {
     Set<String> directories = new TreeSet<>();
     for (Path directory : AttemptKey.listDirectories(campaignDirectory)) {
@@ -105,10 +115,25 @@ public record CampaignSnapshot(
     }
     for (TrialSummary trial : published.trials()) {
       trial.attempts().stream()
-          .filter(attempt -> attempt.counts() != null || !trial.pending())
+          .filter(
+              attempt ->
+                  attempt.counts() != null
+                      || !trial.pending()
+                      || (hasNoFinding.test(trial.trialId(), attempt.directory())
+                          && hasPublishedRecording(campaignDirectory, attempt)))
           .forEach(attempt -> directories.remove(attempt.directory()));
     }
     return directories;
+  }
+
+  private static boolean hasPublishedRecording(Path campaignDirectory, AttemptSummary attempt) {
+    try {
+      Path recording = campaignDirectory.resolve(attempt.directory()).resolve(TrialFiles.RECORDING);
+      return RecordingWriter.computeDigest(Manifest.readText(recording))
+          .equals(attempt.recordingDigest());
+    } catch (IOException missingOrDamaged) {
+      return false;
+    }
   }
 
   private static final class Collector {

@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
@@ -44,20 +46,24 @@ public record StatusReading(
     }
     // Read first, the progress never counts a trial that the snapshot lacks.
     CampaignProgress progress = CampaignProgress.readFrom(directory).orElse(null);
-    Set<String> skippedDirectories =
-        running && progress != null ? listAttemptsWithoutFindings(directory, progress) : Set.of();
-    CampaignSnapshot snapshot = CampaignSnapshot.read(directory, running, skippedDirectories);
+    CampaignSnapshot snapshot =
+        CampaignSnapshot.read(
+            directory,
+            running,
+            running && progress != null
+                ? createSkipRule(directory, progress)
+                : (trialId, name) -> false);
     return Optional.of(
         new StatusReading(snapshot, progress, snapshot.listMissingEvidence(directory)));
   }
 
   /**
-   * Returns the directories of the running attempts in which the coordinator has found nothing.
+   * Selects the running and the invalid attempts in which the coordinator has found nothing.
    * Judging hundreds of those again would take minutes. The manifest has a loss before the
    * progress.
    */
-  private static Set<String> listAttemptsWithoutFindings(Path directory, CampaignProgress progress)
-      throws IOException {
+  private static BiPredicate<@Nullable String, String> createSkipRule(
+      Path directory, CampaignProgress progress) throws IOException {
     Set<String> trialIdsWithFindings =
         JsonFiles.readIfExists(
                 directory.resolve(CampaignManifests.FILE_NAME), CampaignManifest.class)
@@ -65,11 +71,18 @@ public record StatusReading(
             .flatMap(manifest -> manifest.findings().values().stream())
             .map(CampaignManifest.Finding::trialId)
             .collect(Collectors.toSet());
-    return progress.attempts().stream()
-        .filter(attempt -> !trialIdsWithFindings.contains(attempt.trialId()))
-        .map(attempt -> attempt.directory())
-        .filter(name -> !progress.findings().containsKey(name))
-        .collect(Collectors.toSet());
+    Map<String, String> runningTrialIds =
+        progress.attempts().stream()
+            .collect(
+                Collectors.toMap(
+                    CampaignStatus.RunningAttempt::directory,
+                    CampaignStatus.RunningAttempt::trialId));
+    return (publishedTrialId, name) -> {
+      String trialId = runningTrialIds.getOrDefault(name, publishedTrialId);
+      return trialId != null
+          && !trialIdsWithFindings.contains(trialId)
+          && !progress.findings().containsKey(name);
+    };
   }
 
   public State decideState() {

@@ -1,0 +1,75 @@
+package org.lossmeter.coordinator.attempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.control.SegmentStore;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.rules.history.SyntheticHistory;
+
+/** The segments are already stored, as they are when a coordinator resumes. */
+class SegmentCopierTest {
+  private final Semaphore backlogPermits = new Semaphore(0);
+
+  @TempDir Path directory;
+
+  @Test
+  void newRoundsNeedNoPermit() throws IOException {
+    SegmentCopier copier = createCopier(2);
+
+    copier.followSegments(Map.of());
+
+    assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(2 * 7);
+  }
+
+  @Test
+  void backlogDelaysNoPollWhileOtherAttemptsCatchUp() throws IOException {
+    SegmentCopier copier = createCopier(5);
+
+    copier.followSegments(Map.of());
+    assertThat(copier.getFindings().segmentCount()).isZero();
+    assertThat(directory.resolve(SegmentCopier.FINDINGS_DIRECTORY)).doesNotExist();
+
+    backlogPermits.release();
+    // Each poll with a permit judges at least one round.
+    for (int index = 0; index < 5; index++) {
+      copier.followSegments(Map.of());
+    }
+    assertThat(copier.getFindings().segmentCount()).isEqualTo(5);
+    assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(5 * 7);
+    assertThat(backlogPermits.availablePermits()).isOne();
+  }
+
+  @Test
+  void recordingSupersedesABacklog() throws IOException {
+    SegmentCopier copier = createCopier(5);
+    copier.followSegments(Map.of());
+    backlogPermits.release();
+
+    copier.deleteCopies();
+    copier.followSegments(Map.of());
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private SegmentCopier createCopier(int roundCount) throws IOException {
+    SyntheticHistory history = new SyntheticHistory();
+    SegmentStore store = new SegmentStore(directory);
+    for (int index = 0; index < roundCount; index++) {
+      HistorySegment segment = history.closeRound(7);
+      store.addFile(
+          segment.id(),
+          Files.write(directory.resolve("upload"), SyntheticHistory.encodeSegment(segment)));
+    }
+    return new SegmentCopier(
+        directory, new AttemptAgents(null, "attempt", List.of()), backlogPermits);
+  }
+}
