@@ -26,3 +26,38 @@ reading the code, so no figure says what each change gains by itself.
 
 So the target of 2 s for `status` is not shown. A profile of it had no dominant cost: JVM start-up, parsing 2 MB of JSON, and the attempts
 that had finished since `campaign.json` was written. The preflight was not repeated with 120 agents in JVMs of their own.
+## All 3,000 trials
+
+The benchmark had started the coordinator like the tests do, with only the quick compiler. Java's AES then has no intrinsics, and half of the profile was
+the encryption of manifests. It now uses the distribution's launcher. Each column is one run, on 12 cores that the 1,000 agents and other builds shared
+(load average 45 to 95).
+
+| Phase | Quick compiler | Launcher |
+|---|---|---|
+| Preflight, at the first try | 10.7 s, 1.13 cores | 16.1 s, 1.52 cores |
+| Starting 800 trials | 7.3 s, 1.32 cores | 9.5 s, 1.89 cores |
+| Monitoring 800 | 0.44 cores | 0.36 cores |
+| Collecting 3,000 as fast as they end | 67 s, 1.95 cores | 163 s, 0.94 cores |
+| Peak memory | 385 MB | 686 MB |
+| `status` with 800 running; with 2,999 finished | 1.6 s; 3.2 s | 1.9 s; 2.4 s |
+
+The start exceeds one core for half a minute, in TLS handshakes and compilation. The last `status` parses a `campaign.json` of 6.6 MB in a cold JVM, whose
+`--version` alone took 0.5 s. With 800 attempts, each is polled every 5.3 s.
+
+## A real night costs what the lightweight agents omit
+
+They publish no rounds. With 288 real attempts and 11 rounds a second, the coordinator took 2.0 cores, and `status` 7.6 s.
+
+| Cost | Cause | Change |
+|---|---|---|
+| 71% of the samples, in `RunningFindings` | A round has an open and a closed segment. Each was judged with both segments of three rounds, all decoded again: 9 decodings per round | It keeps the latest segment of the rounds that it needs next. 180 of that night's rounds took 67 to 73 ms each before and 32 to 35 ms after, in three runs side by side, with equal findings |
+| 9%, in `AttemptDeadline` | Each poll bound the targets of every possible step | Computed once |
+| `status` | 106 invalid attempts of pending trials were analyzed again from their segments, in case of a late finding | While a coordinator runs, it skips those whose recording is the published one. The cause was inferred from `campaign.json`, and the gain is not measured |
+| `--resume` was silent for over 5 minutes | Every adopted attempt judged all its rounds in its first poll, and adoption waited for the late findings of invalid attempts. Agents stop an attempt after 60 s without a poll | Adoption comes first. A backlog is judged in slices of 3 s, on half of the cores. Not repeated at that size |
+
+The decoded segments take 0.9 MB per attempt. Reading `round-findings` at a resume would have saved the backlog, but it makes a derived file an input, and
+lacks the sets of absent writes that the next round needs.
+
+What stands in the way of one core: at 33 ms per round, 800 full-rate attempts need about one core for judging alone. Half of that is the rules' set operations on 400
+clients, which run twice per round. Judging several rounds at once would divide it, and would delay each finding.
+

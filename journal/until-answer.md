@@ -43,3 +43,6 @@ rejected: it fails one clean night in twenty for each figure, and passes a slow 
 The first run of `benchmarks/gate.py` failed to catch its slower night. The baseline had 42 ms and later nights with the same settings 20 to 30 ms, so the
 limit of 53 ms was above the slower night's 48 ms. The shared disk was suspected. On a tmpfs with two trials at once instead of three, three such nights had 25 to
 26 ms, and the slower one failed with 36 ms. Which of the two changes helped was not separated. First rounds took up to five times as long as later ones in that run.
+
+Ten identical nights on a tmpfs then all passed, with medians in one bucket of the histogram (19,967 µs). The slowest round of a night had 20.1 to
+24.1 ms, against a limit of 25.0 ms on the median. The slower night failed with 30.0 ms.

@@ -19,3 +19,9 @@ are counted as not checked.
 At first that trusted `campaign.json` to name its build, so one edited character in `report_build_version` or `format_version` let any
 report pass. Both must now agree with the recordings. No recording names the build of a pooled report, so another build's fails; unlike a
 campaign, it can be written again.
+
+## Reports of 0.3.0
+
+An edited report of a 0.3.0 campaign passed as "Not checked", and the advice to verify with that build was useless, because 0.3.0 checks no report.
+Keeping the old renderer would have meant a second copy of every view. `verify` now requires the stored verdict in the text, Markdown and HTML
+reports, and refuses a `yes` in them if `campaign.json` has none. An edited count, or an edited CSV or JUnit file, still passes as not checked.

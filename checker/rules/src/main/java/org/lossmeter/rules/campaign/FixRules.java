@@ -43,9 +43,10 @@ public final class FixRules {
     boolean losesLessOften =
         ComparisonRules.compareLossRates(unchanged, changed, correlation).direction()
             == Difference.Direction.LOWER;
-    return losesLessOften
-            && !mayHideLoss
-            && RowRules.sumTrials(changed).countConclusive() >= MIN_CLEAN_ROUNDS
+    boolean hasEnoughRounds =
+        RowRules.sumTrials(changed).countConclusive() >= MIN_CLEAN_ROUNDS
+            && RowRules.sumTrials(changedOriginal).countConclusive() > 0;
+    return losesLessOften && !mayHideLoss && hasEnoughRounds
         ? FixDecision.ACCEPTED
         : FixDecision.UNDECIDED;
   }

@@ -34,7 +34,7 @@ class FixRulesTest {
             FixRules.decideFix(
                 createTrials(5, unchangedLossCount),
                 createTrials(trialCount, lossCount),
-                List.of(),
+                CLEAN,
                 CORRELATION))
         .isEqualTo(expected);
   }
@@ -43,6 +43,12 @@ class FixRulesTest {
   void lossUnderTheOriginalStepsRejects() {
     assertThat(FixRules.decideFix(LOSING, CLEAN, createTrials(1, 1), CORRELATION))
         .isEqualTo(FixDecision.REJECTED);
+  }
+
+  @Test
+  void acceptanceNeedsARoundOfTheOriginalSteps() {
+    assertThat(FixRules.decideFix(LOSING, CLEAN, List.of(), CORRELATION))
+        .isEqualTo(FixDecision.UNDECIDED);
   }
 
   @Test
@@ -72,7 +78,7 @@ class FixRulesTest {
     List<TrialSummary> trial = new CampaignModel().addTrial(change).trials;
     return List.of(
         FixRules.decideFix(
-            LOSING, Stream.concat(CLEAN.stream(), trial.stream()).toList(), List.of(), CORRELATION),
+            LOSING, Stream.concat(CLEAN.stream(), trial.stream()).toList(), CLEAN, CORRELATION),
         FixRules.decideFix(LOSING, CLEAN, trial, CORRELATION));
   }
 
