@@ -143,9 +143,8 @@ public final class RunningFindings {
   }
 
   /**
-   * An anomaly belongs to the round of its write, however much later a read shows it. A row that
-   * disappears can refute the proof of an earlier primary. Omits the unchanged rounds before {@code
-   * firstJudged}.
+   * An anomaly belongs to the round of its write, however much later a read shows it. Omits the
+   * unchanged rounds before {@code firstJudged}.
    */
   private List<RoundFindings> judgeAllRounds(SegmentSource segments, int number, int firstJudged) {
     return new RoundWindow(SegmentJoin.joinRounds(segments, 1, number), 0)

@@ -36,18 +36,16 @@ final class PrimaryRules {
   private final PrimaryTimeline timeline;
   private final SuccessorRules successors;
   private final IdentitySet absent;
-  private final IdentitySet absentUntilRoundEnd;
   private final List<Rounds.Read> reads;
   private final List<Unverified> unverified = new ArrayList<>();
 
   /**
-   * {@code absent} are writes of the round {@code number}. {@code absentUntilRoundEnd} omits those
-   * that only a later round's read lacks.
+   * {@code absent} are the writes that a read until the end of round {@code number} lacks. A row
+   * that disappears later was in the log at this round's read, so its proof stands.
    */
-  PrimaryRules(Rounds rounds, int number, IdentitySet absent, IdentitySet absentUntilRoundEnd) {
+  PrimaryRules(Rounds rounds, int number, IdentitySet absent) {
     this.rounds = rounds;
     this.absent = absent;
-    this.absentUntilRoundEnd = absentUntilRoundEnd;
     round = new RoundRules(rounds, number, rounds.observations.getRound(number));
     acks = new PrimaryAcks(round);
     timeline = acks.timeline;
@@ -175,7 +173,7 @@ final class PrimaryRules {
 
   private void addOverlap(
       ReasonDetail deficiency, RoleObservation promotion, IdentitySet overlapping) {
-    IdentitySet unchecked = overlapping.subtract(absentUntilRoundEnd);
+    IdentitySet unchecked = overlapping.subtract(absent);
     if (!unchecked.isEmpty()) {
       IdentitySet otherWrites = rounds.recording.outcomes().getIssued().subtract(unchecked);
       unverified.add(new Unverified(deficiency, promotion.node(), otherWrites, UNLIMITED));

@@ -50,13 +50,11 @@ final class UnverifiedAcks {
     IdentitySet uncovered = classes.getIdentities(Outcome.UNCOVERED);
     IdentitySet possibleAcks = classes.getIdentities(Outcome.ACKNOWLEDGED).union(uncovered);
 
-    List<IdentitySet> absentByRound = rounds.splitBySendingRound(possibleAcks.subtract(present));
     List<IdentitySet> countedByRound = rounds.splitByRound(possibleAcks.subtract(present));
     List<IdentitySet> sentByRound = null;
     IdentitySet counted = new IdentitySet();
     int countedRoundCount = 0;
     for (int number : rounds.listReadRounds()) {
-      IdentitySet absent = absentByRound.get(number - 1);
       countedByRound.subList(countedRoundCount, number).forEach(counted::addRanges);
       countedRoundCount = number;
       IdentitySet undecided = new IdentitySet();
@@ -70,10 +68,7 @@ final class UnverifiedAcks {
       }
       PrimaryRules rules =
           new PrimaryRules(
-              rounds,
-              number,
-              absent.union(undecided),
-              undecided.isEmpty() ? counted : counted.union(undecided));
+              rounds, number, undecided.isEmpty() ? counted : counted.union(undecided));
 
       for (PrimaryRules.Unverified primary : rules.listUnverified()) {
         if (sentByRound == null) {

@@ -437,6 +437,20 @@ class PrimaryRulesTest {
   }
 
   @Test
+  void proofFromALinearLogStandsIfALaterRoundLosesItsRows() {
+    IdentitySet window = builder.injectFault();
+    IdentitySet ownAcks = builder.outcomes.getIssued().subtract(window);
+    promoteAndServe(1);
+    builder.finishRound(builder.createRows(), true);
+    builder.injectFault();
+    declareLinearLog();
+
+    assertThat(builder.reconcile(ownAcks).rounds())
+        .extracting(TrialResult.Round::lossBounds)
+        .containsExactly(LossBounds.ZERO, new LossBounds(10, 10));
+  }
+
+  @Test
   void undecidedAcksStayInTheBoundsOfTheirRoundIfALaterRoundLosesThem() {
     readRestartWithoutTenAcks("2", "");
     promoteAndServe(1);

@@ -141,13 +141,8 @@ final class FindingsChecker {
                 ? kept.reasons().containsAll(expectedReasons)
                 : kept.reasons().equals(expectedReasons))
             && kept.lossBounds().equals(expected.lossBounds());
-    // Rows that disappear can refute a proof from a linear log, which raises the upper bound.
-    boolean refutedProof =
-        movedWrites
-            && anomalous
-            && losses.get(kept.number() - 1).writeIds().size() <= kept.lossBounds().upper();
     TrialInvariant.KEPT_ROUND_AGREES_WITH_RESULT.check(
-        (sameConclusions || refutedProof)
+        sameConclusions
             && kept.counts().lost() == expected.counts().lost()
             && (movedWrites || movedCount == 0)
             && movedAckCount >= 0
