@@ -15,7 +15,8 @@ import org.lossmeter.recording.history.SegmentId;
 
 /**
  * Copies the rounds' history to the agents, in case the attempt ends without a recording. Each
- * future completes once every reachable agent has the segment, and those of all earlier rounds.
+ * future completes once every reachable agent has the segment, and the required ones have those of
+ * all earlier rounds.
  */
 final class SegmentPublisher {
   /** After this time a read is published without the evidence of a silent machine. */
@@ -106,7 +107,15 @@ final class SegmentPublisher {
             agent ->
                 agent
                     .storeSegment(segment)
-                    .thenCompose(closedCount -> catchUp(agent, closedCount, segment.id().round())));
+                    .thenCompose(
+                        closedCount ->
+                            awaitIfRequired(
+                                agent, catchUp(agent, closedCount, segment.id().round()))));
+  }
+
+  /** The return of a ledger node's machine must not delay the rounds. */
+  private CompletableFuture<Void> awaitIfRequired(AgentPort agent, CompletableFuture<Void> copy) {
+    return context.agents().listRequiredAgents().contains(agent) ? copy : Futures.createCompleted();
   }
 
   /** An agent lacks earlier rounds if it was unreachable, or the controller has moved to it. */

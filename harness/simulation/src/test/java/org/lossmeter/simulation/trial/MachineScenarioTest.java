@@ -19,6 +19,7 @@ import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 
@@ -215,6 +216,25 @@ class MachineScenarioTest {
                             .anyMatch(round -> round.number() == 2 && round.finished())))
         .as("only the restored round is kept")
         .allMatch(run -> run.getResult().keptRounds().size() == 1);
+  }
+
+  /** The machine misses the first round's segment, and gets it with the second's. */
+  @Test
+  void returnOfALedgerMachineDelaysNoRound() {
+    NamedScenario scenario = NamedScenario.createSafePreset("kill-9", 3);
+    List<List<Long>> expected = listFaultMillis(scenario);
+
+    scenario.addMachineFailure(MachineFailure.Kind.RESTARTED, "ledger-3", 1, Stage.SETUP, 0, 8_000);
+
+    assertThat(listFaultMillis(scenario)).isEqualTo(expected);
+  }
+
+  private static List<List<Long>> listFaultMillis(NamedScenario scenario) {
+    return scenario
+        .runUntilReached("all rounds ran", run -> run.streamSteps("fault").count() == 3)
+        .stream()
+        .map(run -> run.streamSteps("fault").map(StepObservation::startMillis).toList())
+        .toList();
   }
 
   @Test
