@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
+import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.settings.ProcessPlan;
@@ -33,7 +35,10 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     LossmeterProcess campaign = fixture.startCampaign("out", "--parallel=1");
 
     for (int index = 0; index < 3; index++) {
-      fleet.awaitControllers(index + 1).get(index).abortAttempt();
+      fleet
+          .awaitControllers(index + 1)
+          .get(index)
+          .abortAttempt(new Invalidity(Reason.HARNESS_FAILED, "a worker keeps crashing"));
     }
     fleet.awaitControllers(4).get(3).finishAttempt(0);
 
