@@ -88,14 +88,9 @@ final class RunningAttempts implements AutoCloseable {
     List<Placement> placements = new ArrayList<>();
     handles.forEach(
         (key, handle) -> {
-          if (System.nanoTime() - handle.startNanos < SetupLimit.MAX_DURATION.toNanos()) {
-            AttemptProgress progress = Objects.requireNonNull(runners.get(key)).getProgress();
-            if (progress == null
-                || progress.phase() == Phase.SETUP
-                || (progress.phase() == Phase.LOAD
-                    && progress.elapsedMillis() < SetupLimit.WARM_UP_DURATION.toMillis())) {
-              placements.add(handle.placement);
-            }
+          AttemptProgress progress = Objects.requireNonNull(runners.get(key)).getProgress();
+          if (SetupLimit.isStarting(progress, System.nanoTime() - handle.startNanos)) {
+            placements.add(handle.placement);
           }
         });
     return placements;

@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptProgress;
+import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 
@@ -13,7 +16,7 @@ import org.lossmeter.coordinator.placement.Placement;
  * Limits the processes that start at once on each machine. Their burst of CPU use would delay the
  * fault steps and the ledger's heartbeats of running attempts. See journal/measured-admission.md.
  */
-final class SetupLimit {
+public final class SetupLimit {
   /** An attempt's processes compile their code for this long after its load has begun. */
   static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
 
@@ -35,13 +38,24 @@ final class SetupLimit {
    * @param machines those that are limited, with the reservations of {@code setups} included
    * @param setups the attempts that are in their set-up or warm-up
    */
-  SetupLimit(List<MachineLoad> machines, List<Placement> setups) {
+  public SetupLimit(List<MachineLoad> machines, List<Placement> setups) {
     machines.forEach(machine -> this.machines.put(machine.agent(), machine));
     setups.forEach(this::countProcesses);
   }
 
+  /**
+   * Returns whether an attempt that started {@code elapsedNanos} ago is in its set-up or warm-up.
+   */
+  public static boolean isStarting(@Nullable AttemptProgress progress, long elapsedNanos) {
+    return elapsedNanos < MAX_DURATION.toNanos()
+        && (progress == null
+            || progress.phase() == Phase.SETUP
+            || (progress.phase() == Phase.LOAD
+                && progress.elapsedMillis() < WARM_UP_DURATION.toMillis()));
+  }
+
   /** Counts the set-up of {@code placement}, unless it must wait. */
-  boolean tryStart(Placement placement) {
+  public boolean tryStart(Placement placement) {
     List<MachineLoad> loaded =
         placement.addReservations(
             placement.processesByAgent().keySet().stream()

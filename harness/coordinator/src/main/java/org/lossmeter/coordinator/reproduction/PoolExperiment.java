@@ -3,6 +3,7 @@ package org.lossmeter.coordinator.reproduction;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ final class PoolExperiment implements Experiment {
   /** Without a needed step, every round of a candidate may wait for failover.deadline. */
   private static final double CANDIDATE_TIMEOUT_FACTOR = 1.25;
 
+  private static final Duration MIN_CANDIDATE_TIMEOUT = Duration.ofSeconds(30);
+
   private final TrialPool pool;
   private final SettingsVariant variant;
   private final RunOptions options;
@@ -36,6 +39,9 @@ final class PoolExperiment implements Experiment {
 
   /** The median of the latest sample of one candidate. */
   private Duration trialDuration;
+
+  /** What that sample took for each {@code slotCount} trials, with the waits for their starts. */
+  private Duration batchDuration;
 
   PoolExperiment(
       TrialPool pool,
@@ -50,6 +56,7 @@ final class PoolExperiment implements Experiment {
     TrialSettings settings = variant.resolveSettings(steps);
     this.slotCount = pool.countSlots(settings, MAX_SLOT_COUNT);
     this.trialDuration = ResourceModel.estimateDuration(settings);
+    this.batchDuration = trialDuration;
   }
 
   /** Raises {@code trialCount} to the trials that run at once, which take no further time. */
@@ -78,7 +85,7 @@ final class PoolExperiment implements Experiment {
     return !options.cancellation().isCancelled()
         && (deadline == null
             || getElapsed()
-                    .plus(scaleTrialDuration(batchCount * CANDIDATE_TIMEOUT_FACTOR))
+                    .plus(addMargin(batchDuration.multipliedBy(batchCount)))
                     .compareTo(deadline)
                 <= 0);
   }
@@ -91,10 +98,15 @@ final class PoolExperiment implements Experiment {
         IntStream.range(0, candidates.size() * trialCount)
             .mapToObj(index -> variant.resolveSettings(candidates.get(index / trialCount)))
             .toList();
+    Duration start = getElapsed();
     List<Outcome> outcomes =
         pool.runTrials(
-            trials, trialCount == 1 ? scaleTrialDuration(CANDIDATE_TIMEOUT_FACTOR) : null);
+            trials,
+            trialCount == 1
+                ? Collections.max(List.of(addMargin(trialDuration), MIN_CANDIDATE_TIMEOUT))
+                : null);
     if (trialCount > 1 && !outcomes.isEmpty()) {
+      batchDuration = getElapsed().minus(start).dividedBy(countBatches(outcomes.size()));
       trialDuration =
           outcomes.stream().map(Outcome::duration).sorted().toList().get(outcomes.size() / 2);
     }
@@ -152,8 +164,8 @@ final class PoolExperiment implements Experiment {
     return (trialCount + slotCount - 1L) / slotCount;
   }
 
-  private Duration scaleTrialDuration(double factor) {
-    return Duration.ofMillis(Math.round(trialDuration.toMillis() * factor));
+  private static Duration addMargin(Duration duration) {
+    return Duration.ofMillis(Math.round(duration.toMillis() * CANDIDATE_TIMEOUT_FACTOR));
   }
 
   private Duration getElapsed() {

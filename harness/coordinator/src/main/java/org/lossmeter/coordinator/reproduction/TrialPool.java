@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -13,14 +14,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.Lists;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.AttemptContext;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.AttemptRunner;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.attempt.DataRetention;
+import org.lossmeter.coordinator.campaign.SetupLimit;
 import org.lossmeter.coordinator.fleet.Fleet;
+import org.lossmeter.coordinator.fleet.Reservations;
+import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ResourceModel;
@@ -35,8 +38,7 @@ import org.lossmeter.settings.TrialSettings;
  * report takes them as evidence. Confined to one thread.
  */
 final class TrialPool implements AutoCloseable {
-  /** At most one trial starts in this time, because JVMs that start together slow each other. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** How long the queued trials wait for lost machines. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
@@ -53,6 +55,9 @@ final class TrialPool implements AutoCloseable {
       TrialResult result,
       AttemptSummary summary,
       Duration duration) {}
+
+  private record StartedTrial(
+      AttemptRunner runner, Placement placement, long startNanos, Future<Outcome> outcome) {}
 
   private final Fleet fleet;
   private final RunOptions options;
@@ -92,30 +97,28 @@ final class TrialPool implements AutoCloseable {
    */
   List<Outcome> runTrials(List<TrialSettings> trials, @Nullable Duration timeout)
       throws IOException, InterruptedException {
-    List<Future<Outcome>> futures = new ArrayList<>();
+    List<StartedTrial> started = new ArrayList<>();
     long busyNanos = System.nanoTime();
     while (true) {
       fleet.requireControl();
-      int runningCount = Lists.countMatches(futures, future -> !future.isDone());
+      List<StartedTrial> running =
+          started.stream().filter(trial -> !trial.outcome.isDone()).toList();
       boolean hasQueuedTrial =
-          futures.size() < trials.size() && !options.cancellation().isCancelled();
-      if (runningCount > 0) {
+          started.size() < trials.size() && !options.cancellation().isCancelled();
+      if (!running.isEmpty()) {
         busyNanos = System.nanoTime();
       } else if (!hasQueuedTrial) {
-        return collectOutcomes(futures);
+        return collectOutcomes(started);
       } else if (System.nanoTime() - busyNanos > IDLE_TIMEOUT.toNanos()) {
         options
             .cancellation()
             .cancel("a lack of reachable machines with free memory and disk", Duration.ZERO);
       }
-      if (hasQueuedTrial && runningCount < maxParallel) {
-        TrialSettings settings = trials.get(futures.size());
-        for (Placement placement :
-            Placer.placeTrials(
-                List.of(ResourceModel.estimateDemand(settings)).iterator(),
-                fleet.listAvailableMachines())) {
-          futures.add(startTrial(futures.size(), settings, placement, timeout));
-        }
+      if (hasQueuedTrial && running.size() < maxParallel) {
+        TrialSettings settings = trials.get(started.size());
+        placeTrial(settings, running)
+            .ifPresent(
+                placement -> started.add(startTrial(started.size(), settings, placement, timeout)));
       }
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
@@ -126,7 +129,29 @@ final class TrialPool implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private Future<Outcome> startTrial(
+  /** Applies a campaign's limits on the machines' measured use and on concurrent set-ups. */
+  private Optional<Placement> placeTrial(TrialSettings settings, List<StartedTrial> running) {
+    List<MachineLoad> machines = fleet.listAvailableMachines();
+    Reservations reservations = fleet.getReservations();
+    SetupLimit setupLimit =
+        new SetupLimit(
+            machines.stream().filter(reservations::hasUsage).toList(),
+            running.stream()
+                .filter(
+                    trial ->
+                        SetupLimit.isStarting(
+                            trial.runner.getProgress(), System.nanoTime() - trial.startNanos))
+                .map(StartedTrial::placement)
+                .toList());
+    return Placer.placeTrials(
+            List.of(ResourceModel.estimateDemand(settings)).iterator(),
+            machines.stream().map(reservations::applyUsage).toList())
+        .stream()
+        .findFirst()
+        .filter(setupLimit::tryStart);
+  }
+
+  private StartedTrial startTrial(
       int index, TrialSettings settings, Placement placement, @Nullable Duration timeout) {
     String name = String.format(Locale.ROOT, "%04d", ++startedCount);
     Path directory = options.outputDirectory().resolve("trials").resolve(name);
@@ -144,30 +169,36 @@ final class TrialPool implements AutoCloseable {
             placement);
     Runnable release = fleet.getReservations().reserveResources(placement);
     long startNanos = System.nanoTime();
-    return executor.submit(
-        () -> {
-          try {
-            TrialResult result = runner.runAttempt(progress -> {});
-            runner.stopProcesses(retention, result, /* lossExpected= */ true);
-            if (!DataRetention.isKept(directory)) {
-              runner.deleteAgentFiles();
-            }
-            AttemptSummary summary =
-                AttemptReader.readSummary(options.outputDirectory(), directory, result);
-            return new Outcome(
-                index, settings, result, summary, Duration.ofNanos(System.nanoTime() - startNanos));
-          } finally {
-            release.run();
-          }
-        });
+    Future<Outcome> outcome =
+        executor.submit(
+            () -> {
+              try {
+                TrialResult result = runner.runAttempt(progress -> {});
+                runner.stopProcesses(retention, result, /* lossExpected= */ true);
+                if (!DataRetention.isKept(directory)) {
+                  runner.deleteAgentFiles();
+                }
+                AttemptSummary summary =
+                    AttemptReader.readSummary(options.outputDirectory(), directory, result);
+                return new Outcome(
+                    index,
+                    settings,
+                    result,
+                    summary,
+                    Duration.ofNanos(System.nanoTime() - startNanos));
+              } finally {
+                release.run();
+              }
+            });
+    return new StartedTrial(runner, placement, startNanos, outcome);
   }
 
-  private static List<Outcome> collectOutcomes(List<Future<Outcome>> futures)
+  private static List<Outcome> collectOutcomes(List<StartedTrial> trials)
       throws IOException, InterruptedException {
     List<Outcome> outcomes = new ArrayList<>();
-    for (Future<Outcome> future : futures) {
+    for (StartedTrial trial : trials) {
       try {
-        outcomes.add(future.get());
+        outcomes.add(trial.outcome.get());
       } catch (ExecutionException e) {
         if (e.getCause() instanceof IOException cause) {
           throw cause;
