@@ -98,7 +98,7 @@ record MysqlDialect(
    * A pooler puts its own connection ID in the handshake, and may answer a plain query for that ID
    * itself.
    */
-  private static boolean hasServerHandshake(SqlSession session) throws SQLException {
+  static boolean hasServerHandshake(SqlSession session) throws SQLException {
     long handshakeId = session.connection().unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
     return session.queryText("SELECT CONCAT('id ', CONNECTION_ID())").equals("id " + handshakeId);
   }

@@ -163,6 +163,8 @@ class AttachedMysqlTest {
                 .mode())
         .isEqualTo(ReplicationMode.SEMI_SYNC);
     cluster.assertAttachRefused("Access denied", new DatabaseLogin(NodeSchema.ADMIN_USER, "wrong"));
+    assertThat(MysqlStatements.<Boolean>runQuery(cluster, NODE_1, MysqlDialect::hasServerHandshake))
+        .isTrue();
     DatabaseLogin loadLogin = new MysqlToolAccess(flavor).getLoadLogin(cluster.getContext().plan());
     cluster.assertAttachRefused("privilege(s) for this operation", loadLogin);
     cluster.assertAttachRefused(
