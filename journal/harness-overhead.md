@@ -74,7 +74,7 @@ It cannot save more than the whole ledger, which is 0.9 µs per write in the ste
 imitate five trials whose batches end together, one ledger served ten workers (`load.workers: 10`). It cost 2.95 µs against
 1.51 with two, so five trials would save at best 61% of their ledger's CPU: 3.5% of a trial, and 110 MB each. Real trials'
 group commits are not in phase, so sharing an fsync would delay their commits by up to 20 ms. One crash would also take a node from
-every trial. It was not built.
+every trial. It was not built then; see [shared JVMs](ledger-hosts.md).
 
 ## Checking each round
 

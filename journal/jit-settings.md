@@ -33,5 +33,26 @@ Two unchanged trials agreed within 2 s per role. "Late" is the user time in the 
 | | C2 only for the read's packages | 9.9 | 3.4 | 26 | 103 |
 | | The limits of C | 8.3 | 4.8 | 20 | 101 |
 
-Every variant that saves compile time in five minutes loses more than that in the night's 56, so none was kept. The compiler's cost falls only with
-fewer JVMs: [one worker](single-worker.md).
+Every variant that saves compile time in five minutes loses more than that in the night's 56, except perhaps in the agent. The compiler's cost falls mainly with
+fewer JVMs: [one worker](single-worker.md) and [shared ledger JVMs](ledger-hosts.md).
+
+A second series had one worker, 324 s and ten trials at once. Its machine waited a quarter of the time for its host's CPUs, so only large differences count.
+
+| Role | Variant | User (s) | Compiler (s) | Late | PSS (MB) | Kept |
+|---|---|--:|--:|--:|--:|---|
+| Agent | Unchanged | 10.9 | 18.5 | 23 | 119 | |
+| | The inlining limits of C | 11.3 | 6.9 | 25 | 108 | for a single trial of the built-in database; a campaign's agent runs its code for many trials |
+| Ledger | Unchanged | 14.4 | 2.0 | 40 | 145 | |
+| | `NewSize=2m`, `-Xms8m` | 14.8 | 1.9 | 40 | 126 | yes, and in the manager: 43 to 37 MB |
+| | Also no huge pages | 16.8 | 2.0 | 48 | 118 | no |
+| Command | Unchanged | 10.1 | 2.1 | 22 | 101 | |
+| | A small heap that grows slowly, and a trimmed native heap | 10.5 | 2.1 | 23 | 86 | for `trial`; garbage collection rose by 0.7 s |
+| Controller | The ledger's small heap and Netty's unpooled allocator | 15.1 | 2.4 | 38 | 66, from 78 | no: its heap grows with the rounds anyway |
+| Worker | Default compile thresholds | 31.4, from 29.3 | 16.6, from 27.1 | 96, from 92 | 74 | no: it was still compiling |
+| Nodes under `pause` | The quick compiler | 63.6 | 6.5 | 193 | 294 | |
+| | C2, thresholds times 0.2 | 42.3 | 86.6 | 109 | 355 | no |
+| Nodes under `full-partition` | The quick compiler | 61.3 | 6.6 | 189 | 280 | |
+| | C2, thresholds times 0.2 | 42.1 | 92.3 | 108 | 351 | no |
+
+We had guessed that the nodes could keep optimized code under faults that kill nothing. But the varied rounds of those faults still restart a node 0.2 to 0.4 times per
+round, and the compiler's 70 ms per second late in the trial used up nearly all of the 82 that its code saved.

@@ -27,3 +27,17 @@ confirm within 20 s is killed. The last node ends with its host, which makes a s
 
 An uncaught exception halts the whole host, because a node with inconsistent state must not vote while it closes. The price: a bug that one attempt
 triggers on a majority of its nodes can make its neighbours invalid. It cannot change their counts.
+
+## Result
+
+Three agents shared **one** core and held the 21 ledger nodes of seven concurrent trials at 200 writes/s, whose other processes had five more cores. Each campaign
+was cut off after 185 s. The first two rows ran at once, while the machine waited heavily for its host's CPUs, and the last two afterwards.
+
+| Ledger nodes | JVMs | Their PSS (MB) | Invalid attempts | Conclusive rounds | Worst ack-to-commit p99 (ms) |
+|---|--:|--:|--:|--:|--:|
+| One JVM each | 21 | 879 | 2 of 6 | 10 of 14 | 815 |
+| Shared | 3 | 173 | 0 of 7 | 20 of 21 | 342 |
+| Shared; every 35 s one JVM is killed, or paused for 6 s | 3 | 178 | 0 of 14 | 40 of 42 | 77 |
+| The same again | 3 | 177 | 0 of 13 | 36 of 39 | 75 |
+
+The kills restarted 67 nodes. The reasons of the inconclusive rounds were not kept. Nodes with their own processes remain for trials with `harness_faults`.

@@ -63,6 +63,16 @@ public final class LocalAgent implements AutoCloseable {
 
   public static LocalAgent start(Path dataDirectory, @Nullable Path localConfigurationFile)
       throws IOException {
+    return start(dataDirectory, localConfigurationFile, /* singleBuiltinTrial= */ false);
+  }
+
+  /**
+   * One trial of the built-in database does not repay fully optimized code in its agent; see
+   * journal/jit-settings.md.
+   */
+  public static LocalAgent start(
+      Path dataDirectory, @Nullable Path localConfigurationFile, boolean singleBuiltinTrial)
+      throws IOException {
     MachineRequirements.checkPrograms();
     AgentOptions options = AgentOptions.createLocal(dataDirectory, localConfigurationFile);
     Credentials credentials =
@@ -71,7 +81,7 @@ public final class LocalAgent implements AutoCloseable {
     command.addAll(
         JavaCommands.buildCommand(
             new LaunchCommand.JavaMain(AgentMain.class.getName(), HEAP_MIB, HEAP_MIB),
-            JitMode.OPTIMIZING));
+            singleBuiltinTrial ? JitMode.LIMITED_INLINING : JitMode.OPTIMIZING));
     command.add(dataDirectory.toString());
     if (localConfigurationFile != null) {
       command.add(localConfigurationFile.toString());

@@ -29,7 +29,12 @@ public record RunOptions(
   }
 
   public Fleet openFleet() throws IOException {
-    Fleet opened = Fleet.open(fleet, resolveDataDirectory(outputDirectory), log);
+    return openFleet(/* singleBuiltinTrial= */ false);
+  }
+
+  Fleet openFleet(boolean singleBuiltinTrial) throws IOException {
+    Fleet opened =
+        Fleet.open(fleet, resolveDataDirectory(outputDirectory), log, singleBuiltinTrial);
     cancellation.addListener(opened::prepareShutdown);
     return opened;
   }

@@ -31,6 +31,7 @@ import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialReport;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.trial.InvalidityRules;
+import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
@@ -66,7 +67,8 @@ public final class TrialRun {
     Preflight.checkLocalCapacity(List.of(settings), options.fleet(), directory);
     OutputLock lock = OutputLock.acquire(directory);
     try (lock;
-        Fleet fleet = options.openFleet()) {
+        Fleet fleet =
+            options.openFleet(settings.database().type().equals(DatabaseSettings.DEFAULT_TYPE))) {
       List<MachineLoad> machines = fleet.listAvailableMachines();
       Preflight.checkDiskFaults(List.of(settings), fleet);
       Preflight.checkMachines(List.of(settings), machines, options.log());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.common.AdapterJars;
+import org.lossmeter.settings.Role;
 
 /**
  * The command lines of lossmeter's own processes. A machine runs dozens, so each has explicit
@@ -19,9 +20,7 @@ public final class JavaCommands {
           "-XX:-UseG1GC",
           "-XX:-UseParallelGC",
           "-XX:-UseZGC",
-          "-Xms24m",
           // By default the heap grows to 2.5 times its live data; see journal/memory.md.
-          "-XX:NewSize=8m",
           "-XX:NewRatio=8",
           "-XX:MinHeapFreeRatio=20",
           // A process that wakes up after milliseconds has lost its TLB entries.
@@ -42,6 +41,11 @@ public final class JavaCommands {
           "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
           "-Dio.netty.leakDetection.level=disabled");
 
+  private static final List<String> DEFAULT_HEAP_OPTIONS = List.of("-Xms24m", "-XX:NewSize=8m");
+
+  /** For a role that allocates little. It saves 6 MB per process; see journal/jit-settings.md. */
+  private static final List<String> SMALL_HEAP_OPTIONS = List.of("-Xms8m", "-XX:NewSize=2m");
+
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final String CLASS_PATH = System.getProperty("java.class.path");
@@ -60,9 +64,20 @@ public final class JavaCommands {
   }
 
   public static List<String> buildCommand(LaunchCommand.JavaMain main, JitMode jitMode) {
+    return buildCommand(main, jitMode, DEFAULT_HEAP_OPTIONS);
+  }
+
+  static List<String> buildRoleCommand(Role role, LaunchCommand.JavaMain main, JitMode jitMode) {
+    boolean allocatesLittle = role == Role.LEDGER || role == Role.FAILOVER_MANAGER;
+    return buildCommand(main, jitMode, allocatesLittle ? SMALL_HEAP_OPTIONS : DEFAULT_HEAP_OPTIONS);
+  }
+
+  private static List<String> buildCommand(
+      LaunchCommand.JavaMain main, JitMode jitMode, List<String> heapOptions) {
     List<String> command = new ArrayList<>(List.of(JAVA));
     command.addAll(ClassArchive.getJvmOptions());
     command.addAll(COMMON_OPTIONS);
+    command.addAll(heapOptions);
     command.addAll(jitMode.getJvmOptions());
     command.addAll(
         List.of(

@@ -41,7 +41,8 @@ public final class LedgerHosts {
     }
     // A JVM that cannot start reports that in its first node's log.
     ProcessBuilder builder =
-        new ProcessBuilder(JavaCommands.buildCommand(RoleCommands.LEDGER_HOST, jitMode))
+        new ProcessBuilder(
+                JavaCommands.buildRoleCommand(node.role(), RoleCommands.LEDGER_HOST, jitMode))
             .redirectError(Redirect.appendTo(files.getLogFile().toFile()));
     HostProcess host =
         new HostProcess(ProcessTree.startTree(builder, /* hasDescendants= */ false, watchdog));

@@ -81,7 +81,7 @@ public record ProcessLauncher(
     SupervisorLog supervisorLog = null;
     if (launch instanceof LaunchCommand.JavaMain main) {
       JitMode jitMode = RoleCommands.selectJitMode(process.role(), plan.settings());
-      builder.command().addAll(JavaCommands.buildCommand(main, jitMode));
+      builder.command().addAll(JavaCommands.buildRoleCommand(process.role(), main, jitMode));
       builder.command().add(files.getConfigurationFile().toString());
     } else if (launch instanceof LaunchCommand.Native program) {
       builder.command().addAll(program.arguments());

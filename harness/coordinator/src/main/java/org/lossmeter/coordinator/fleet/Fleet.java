@@ -106,9 +106,19 @@ public final class Fleet implements Closeable {
    */
   public static Fleet open(FleetOptions options, Path localDataDirectory, Consumer<String> log)
       throws IOException {
+    return open(options, localDataDirectory, log, /* singleBuiltinTrial= */ false);
+  }
+
+  /** {@code singleBuiltinTrial} tunes a local agent for one trial of the built-in database. */
+  public static Fleet open(
+      FleetOptions options,
+      Path localDataDirectory,
+      Consumer<String> log,
+      boolean singleBuiltinTrial)
+      throws IOException {
     Fleet fleet =
         options.isLocal()
-            ? startLocalAgent(options, localDataDirectory, log)
+            ? startLocalAgent(options, localDataDirectory, log, singleBuiltinTrial)
             : connectInventory(options, log);
     try {
       fleet.surveyMachines();
@@ -320,8 +330,10 @@ public final class Fleet implements Closeable {
   }
 
   private static Fleet startLocalAgent(
-      FleetOptions options, Path dataDirectory, Consumer<String> log) throws IOException {
-    LocalAgent agent = LocalAgent.start(dataDirectory, options.localConfigurationFile());
+      FleetOptions options, Path dataDirectory, Consumer<String> log, boolean singleBuiltinTrial)
+      throws IOException {
+    LocalAgent agent =
+        LocalAgent.start(dataDirectory, options.localConfigurationFile(), singleBuiltinTrial);
     return new Fleet(
         endpoint -> agent.getClient(),
         () -> {
