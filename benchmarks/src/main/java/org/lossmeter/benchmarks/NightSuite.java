@@ -53,6 +53,8 @@ final class NightSuite {
       report.add(1, next);
     }
     if (options.nightCount > 1) {
+      timeCommand(
+          "compare, two nights", List.of("compare", night, workspace.resolvePath("night-2")));
       timeCommand("report in every format, " + options.nightCount + " nights", report);
     }
     FileUtils.deleteDirectory(last.toFile());
