@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
@@ -107,7 +108,11 @@ final class ClonedNight {
       result = TrialAnalyzer.analyze(recording);
       resultsByFault.put(trial.fault(), result);
     }
-    return result.withTrial(trial);
+    return result.withTrial(
+        Objects.requireNonNull(result.trial())
+            .withAttemptId(trial.attemptId())
+            .withSeed(trial.seed())
+            .withSettings(trial.settings()));
   }
 
   private Path copyTemplate(Path directory, CampaignTrial trial) throws IOException {
