@@ -10,6 +10,7 @@
 | Rounds were kept after a gap in the ledger's majority | For its own aborts, the coordinator only counted running nodes | It has the agents ask the nodes for their longest gap, as the controller does | `MajorityConfirmationTest`, `LedgerSocketTest` |
 | A returning machine added a round that the continuation had repeated | The kept rounds followed the segments, whenever those arrived | The abort stores how many rounds were collected. A later one counts only against the profile. Subtracting it in the campaign's totals was rejected: they do not know its writes or its row | `UncommittedHistoryTest` |
 | A kept round was clean, although its restore had found damage (campaign seed 40,003,959) | The machine was lost before it reported that | The controller's abort names the round whose restore had not finished, and that round is repeated. No fault follows a restore, so a lost machine still costs one round | `MachineScenarioTest` |
+| A kept round without a failover also got `unplanned_database_fault` (campaign seed 43,003,953) | A gap in the manager's events, which only an earlier segment had, counted as lasting | Each round takes the gaps of its own segment | `MachineScenarioTest` |
 | A kept round's loss had no cause and no window | The diagnosis read only the rounds of valid results | It reads every judged round | `InvalidLossTest` |
 
 If the worker's own machine is lost, a retraction after the last segment stays unknown, like an ack that a killed program never printed.

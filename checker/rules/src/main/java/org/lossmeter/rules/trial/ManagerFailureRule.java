@@ -63,10 +63,14 @@ final class ManagerFailureRule {
                     .stream())
         .findFirst()
         .ifPresent(text -> reasons.add(ReasonDetail.UNPLANNED_FAULT, text));
+    // An unsealed recording is joined from segments, and each of those repeats a lasting gap.
+    long gapFromMillis =
+        recording.trial().seal() == null ? round.findStartMillis() : Long.MIN_VALUE;
     if (recording.events().stream()
             .anyMatch(
                 event ->
                     isManagerGap(round.rounds().observations, event)
+                        && getMillis(event) >= gapFromMillis
                         && getMillis(event) < endMillis)
         && !hasFailedOver(round, faultMillis, deadlineMillis)) {
       reasons.add(

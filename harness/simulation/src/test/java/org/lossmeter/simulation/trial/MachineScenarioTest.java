@@ -237,6 +237,17 @@ class MachineScenarioTest {
         .toList();
   }
 
+  /** The first round's segment lacks the manager's events, and the second one's has them all. */
+  @Test
+  void gapInTheManagersEventsEndsWithItsSegment() {
+    new NamedScenario("fault.count=3", "load.duration=15s")
+        .setSteps("name: fault, action: signal, signal: kill, target: failover-manager")
+        .addMachineFailure(SILENT, "failover-manager", 1, Stage.SETUP, 846, 23_144)
+        .runUntilReached(
+            "rounds without a failover followed the pause",
+            run -> run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasReason(3, Reason.NO_FAILOVER));
+  }
+
   @Test
   void lossOfTheWorkersEventsChangesNoFinishedRound() {
     NamedScenario.createSafePreset(
