@@ -136,3 +136,22 @@ and in 3,060,386 the truth had not yet seen a promotion when the same event exec
 On b054a3d7, 5,000 campaign seeds from 110,000 passed, and five of 200,000 trial seeds from 3,300,000 failed. All five were defects of the system, and are fixed:
 [3,355,248](bugs/pause-during-step-delivery.md), [3,480,638](bugs/pause-across-step-marker.md), [3,386,723 and 3,416,958](bugs/uncovered-log-only.md), and [3,399,263](bugs/findings-without-events.md).
 Only 3,000 fresh seeds, from 5,000,000, ran after those fixes.
+
+## Fresh seeds after the continuations
+
+Each batch ran on the build with the fixes before it, and stopped when a failure led to another fix.
+
+| First seed | Campaigns | Failed | Trials | Failed |
+|---|--:|--:|--:|--:|
+| 40,000,000 and up | 6,896 | 6 | 4,372 | 0 |
+| 41,000,000 and 41,500,000 | 5,000 | 1 | 23,205 | 1 |
+| 42,000,000 | 3,206 | 0 | 7,702 | 1 |
+| 43,000,000 and 43,500,000 | 5,000 | 1 | 26,296 | 0 |
+
+Two of the ten failures were a clean round that should not have counted, both after a [lost restore](bugs/evidence-after-last-segment.md). Campaign seeds
+found more per CPU second than trial seeds, because 70% of their attempts lose a machine.
+
+200,000 trial seeds did not fit. A thread runs 5 to 9 a second, and the profile is flat: the repeated run without failures takes 11%, and the
+coordinator's deadline 7%.
+
+Two regression checks failed on a tmpfs and passed on a disk. MariaDB maps its redo log into memory there, so SIGKILL damages nothing.
