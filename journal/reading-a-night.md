@@ -50,3 +50,21 @@ machine with a load average of 23 to 126. The copies share their files, so the d
 | `report` as text; in every format | 1.9, 3.3; 7.2, 12.8 |
 | `report` of ten nights in every format (one run) | 22 |
 | `--resume`, until the last trial starts | 5.1, 5.2 |
+
+## With `compare`
+
+The template was a trial of 206 million writes in 120 rounds, with a recording of 11 MB. Each cell is wall and CPU seconds on 8 cores, at a load average of 43 to 122.
+
+| Command | One night | Ten nights |
+|---|---|---|
+| `status` | 1.9; 2.4 | Takes one campaign |
+| `report` as text | 4.1; 12 | 12.5; 49 |
+| `report` in every format | 13.4; 45 | 30; 101 |
+| `verify` | 79; 339 | Not run |
+| `compare`, of two | 12.7 to 14.1; 67 to 76 | Takes two |
+
+`compare` does the work of `report` on two nights, and took six times its CPU on one. The launcher gave it only the quick compiler, which has no intrinsic for
+SHA-256. With the optimizing one it takes 3.9 to 4.1 s and 15 to 16 CPU seconds, in three alternating runs.
+
+`verify` takes 1.1 CPU seconds per recording, and is now the slowest by far. It analyzes each one by design. The benchmark's own `verify` had failed with exit code 4,
+because its copies lacked the conclusions that the checker adds to a result's `trial`.

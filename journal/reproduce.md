@@ -30,7 +30,8 @@ A stored report may not depend on where its directory is, because `verify` rende
 |---|---|---|---|---|
 | `commit-before-first-replica` | 8, four trials at once | 8 steps, 16 of 16 rounds | 5 steps, 16 of 16 | 515 s |
 | PostgreSQL's cancelled commits, without a search | 4, two trials at once | 5 steps, 16 of 16 | `load.on_timeout=close` accepted: 0 of 18 against 18 of 18 | 392 s |
+| A fallback after 300 ms, without a search | 4 | 3 steps, 16 of 16 | `fallback_timeout=never` accepted: 0 of 28 against 20 of 20, with downtime up from 1.44 s to 3.42 s | 286 s |
 
 The second run was ended by a signal before the original steps had run with the fix, and still accepted it. An acceptance now needs such a round.
 In the first, two minutes went to one batch, in which two candidates ran into their timeout. A screening trial could end as soon as its rounds decide it.
-The other cases have not run, and the variation of timing has run only against the models of `StepSearchTest`.
+The benchmark's other cases have not run, nor has the rejection of a change on real processes, and the variation of timing has run only against the models of `StepSearchTest`.
