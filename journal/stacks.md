@@ -42,6 +42,28 @@ The rejected options were not built, so they have no numbers. The last section h
 - The namespaces' gateway sometimes closes one connection before relaying anything, with `epoll_ctl` error ENOENT on the
   console. The client reconnects.
 
+## What the stacks have shown
+
+All of these ran on four cores of an overloaded machine, with up to five trials at once.
+[Measurements](../docs/measurements.md#faults-under-patroni-and-three-sentinels) has the earlier rounds under Patroni and three Sentinels, and the rounds that lost writes under each tool.
+
+| Target | Result |
+|---|---|
+| Each fault loses writes in a quarter of its async rounds | Shown for 3 faults under repmgr and 4 under the MHA script. `pause` under repmgr lost in 1 of 5. Seven more trials got no fault, because the servers fell behind 100 or 200 writes/s |
+| A yes or no at 10% for three safe stacks | Not run. The dry run of `patroni-all-faults.yaml` plans 83 trials and 7.1 hours on four cores |
+| The oracle agrees on 100 rounds of each stack | It agreed on all that ran: 30 under Patroni, 68 under three Sentinels, 26 under repmgr, and 28 under the MHA script, 5 of them behind a TCP router |
+| The oracle agrees on 20 rounds of an existing cluster | It agreed on 28 of 31. See below |
+| An application's own loss in two attempts on one existing cluster | 352 of 2,704 and 847 of 3,530 acks, each exactly the reported writes |
+| Two sites 40 ms apart | 23.8 ms and 0, 12 and 15 lost writes without a remote standby; 102 ms and no loss with one |
+
+- In 3 of 10 async `one-way-partition` rounds, Patroni failed back to the old primary, and the checker could not order that node's last acks before the successor's read. The oracle counts 278 of
+  them as lost and reappeared. lossmeter has them only in the upper bound, with `unread_primary`: 801 to 933 against 933 in the first such round.
+- Strict Patroni 3.0.2 lost 264 writes in 1 of 10 `split-brain` rounds on the existing cluster, when its old leader returned. The oracle agreed.
+- A standby there stopped streaming after a promotion, and Patroni did not notice, so the restore failed after round 1. The example's hook now rebuilds such a standby, and the next trial ran all 10 rounds.
+- In three repmgr trials with the same seed, round 4 had two promotions, and round 5 had none. In the one log that was read, the candidate's `repmgrd` printed nothing after the fault, while the other standby waited for it.
+- `one-way-partition` had no recorded effect on the link of the MHA script's monitor in 4 of 5 rounds. That monitor connects for each check, and the packet filter dropped the
+  relay's reply to its handshake without counting it. It now counts that reply.
+
 ## Figures up to commit df14437
 
 These were not measured again. Their commands are those of that commit.

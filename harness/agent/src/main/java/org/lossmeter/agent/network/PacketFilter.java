@@ -28,7 +28,8 @@ final class PacketFilter implements LinkControl {
    * Counting precedes dropping, so that each of several overlapping rules counts a packet. The peer
    * of a discarded connection gets a reset, as from a restarted machine. A stall also drops the
    * resets that the router generates. Packets for the relay take the input hook, and those from it
-   * the output hook.
+   * the output hook. The relay answers a handshake in the server's place, so only that hook can
+   * count the answer.
    */
   private static final String TABLE =
       """
@@ -51,7 +52,8 @@ final class PacketFilter implements LinkControl {
         chain diverted { type filter hook input priority 1; jump links; }
         chain generated {
           type filter hook output priority 1;
-          ip saddr @unpowered drop; jump drops; jump silence
+          ip saddr @unpowered drop; tcp flags & (syn|ack) == syn|ack jump counts
+          jump drops; jump silence
         }
       }
       """;

@@ -171,6 +171,20 @@ class NamespaceLinksTest {
     assertThat(links.listCounts("partial").join()).anyMatch(link -> link.count() > 0);
   }
 
+  /** A monitor that connects for each check leaves no other evidence of the stall. */
+  @Test
+  void stallOfTheRepliesCountsTheRelaysHandshake() throws IOException {
+    links
+        .addRule(
+            new LinkRule(
+                "stall", Set.of("server"), Set.of("client"), LinkRule.Kind.STALL, Duration.ZERO))
+        .join();
+
+    assertThat(connectClient(SERVER.port(), SILENCE_MILLIS)).contains("timed out");
+
+    assertThat(links.listCounts("stall").join()).anyMatch(link -> link.count() > 0);
+  }
+
   @Test
   void resetReachesBothEndsAndRefusesNewConnections() throws IOException {
     addRule("reset", LinkRule.Kind.RESET, Duration.ZERO, 0, 0);
