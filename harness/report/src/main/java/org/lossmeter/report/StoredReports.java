@@ -120,8 +120,7 @@ final class StoredReports {
       boolean contradicts = false;
       if (stored.path("format_version").asInt() == LegacyImporter.LAST_FORMAT_VERSION
           && PROSE_FORMATS.contains(format)) {
-        // Markdown escapes the underscore of a verdict.
-        String text = Files.readString(file, ISO_8859_1).replace("\\_", "_");
+        String text = Files.readString(file, ISO_8859_1);
         contradicts =
             !text.contains("Verdict: " + stored.path("verdict").asText())
                 || (!hasYes && LEGACY_YES.matcher(text).find());

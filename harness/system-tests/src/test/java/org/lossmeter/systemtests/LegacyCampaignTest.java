@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RoundFindings;
@@ -130,6 +131,18 @@ class LegacyCampaignTest {
 
     assertThat(Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems())
         .hasSize(expectedProblemCount);
+  }
+
+  @Test
+  void verifyDetectsAnAlteredCountInAReportOfFormat7() throws IOException {
+    PathUtils.copyDirectory(FIXTURES.resolve("format-7-campaign"), directory);
+    Files.writeString(directory.resolve("report.txt"), "async lost 1 write\nVerdict: loss\n");
+
+    List<String> problems =
+        Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems();
+
+    KnownIssue.expectFailure(
+        "legacy-report-count", "not to be empty", () -> assertThat(problems).isNotEmpty());
   }
 
   @Test
