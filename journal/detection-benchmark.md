@@ -196,3 +196,12 @@ A catch is now any finding that rules out "yes", so each trial runs as a campaig
 
 With seed 1, the two rare bugs had lost nothing in 280 rounds each when that run was stopped. The third row suggested that the
 streamed flush had narrowed that bug's window; the fourth was run to check, and shows no difference.
+
+## Before and after the smaller state
+
+`simulate` with 10 rounds gave the same first catch on `e77c9385` and with the [new state format](state-size.md), for all twelve bugs that it can catch:
+after 2, 4, 6, 8, 8, 11, 42, 54, 107, 134, 294 and 456 failovers.
+
+At first neither build caught `recovery-drops-last-batch` in 2,040 rounds. The patch still applied, but no longer did what it says. Recovery had
+learnt to recognize a complete last frame as corruption, so the node withheld its vote and every trial that restarted it ended as invalid. The patch now
+misleads that check too. CI's check that a patch applies cannot find such a change; only running the benchmark does.

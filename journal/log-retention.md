@@ -56,4 +56,4 @@ unchecked, because those reads have no cursor.
 
 The dry run reserves 12.0 GB for a full trial instead of 21.1, and 505 GB for the night instead of 886. The rest is the state, at about
 17 bytes per row and node, of which 12 are the payload and its checksum. Storing each row's rank among its segment's identities would
-take 19 bits instead of 34; that is not built.
+take 19 bits instead of 34; [that came next](state-size.md).

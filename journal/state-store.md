@@ -18,6 +18,7 @@ Only the last option was built. The others were rejected by arithmetic, not by m
 | Pointers into the log | About 37 bytes per write, but the state would no longer be evidence apart from the log, and `log_only` and `state_only` would mean little. |
 | Append-only segments, grouped by key | Chosen. Every byte is written once. |
 
+[The size of the state](state-size.md) later replaced the pointers and the sizes in this paragraph.
 A 16 MiB memtable becomes one segment of 4 KiB blocks. Each run of a list points to the block of its previous run, so
 memory holds only a length and one offset per key. A sparse block index, the first idea, would have grown with the rows.
 The backward pointers also make the undo cheap: scan the removed segments once and restore each key's pointer. Segments
