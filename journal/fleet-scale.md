@@ -52,7 +52,7 @@ They publish no rounds. With 288 real attempts and 11 rounds a second, the coord
 |---|---|---|
 | 71% of the samples, in `RunningFindings` | A round has an open and a closed segment. Each was judged with both segments of three rounds, all decoded again: 9 decodings per round | It keeps the latest segment of the rounds that it needs next. 180 of that night's rounds took 67 to 73 ms each before and 32 to 35 ms after, in three runs side by side, with equal findings |
 | 9%, in `AttemptDeadline` | Each poll bound the targets of every possible step | Computed once |
-| `status` | 106 invalid attempts of pending trials were analyzed again from their segments, in case of a late finding | While a coordinator runs, it skips those whose recording is the published one. The cause was inferred from `campaign.json`, and the gain is not measured |
+| `status` | 106 invalid attempts of pending trials were analyzed again from their segments, in case of a late finding | While a coordinator runs, it skips those whose recording and findings are the published ones. A first version still analyzed every attempt of a trial with any finding, and took 22.8 s later in that night, on another build's files. Both causes are inferred, and the gain is not measured |
 | `--resume` was silent for over 5 minutes | Every adopted attempt judged all its rounds in its first poll, and adoption waited for the late findings of invalid attempts. Agents stop an attempt after 60 s without a poll | Adoption comes first. A backlog is judged in slices of 3 s, on half of the cores. Not repeated at that size |
 
 The decoded segments take 0.9 MB per attempt. Reading `round-findings` at a resume would have saved the backlog, but it makes a derived file an input, and

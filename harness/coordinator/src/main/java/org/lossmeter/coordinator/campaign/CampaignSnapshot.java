@@ -12,10 +12,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptDirectory;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
+import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.file.Manifest;
 import org.lossmeter.report.AttemptReader;
@@ -24,6 +27,7 @@ import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.Verification;
+import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -47,8 +51,7 @@ public record CampaignSnapshot(
     List<String> problems) {
 
   public static CampaignSnapshot read(Path campaignDirectory) throws IOException {
-    return read(
-        campaignDirectory, hasCoordinator(campaignDirectory), (trialId, directory) -> false);
+    return read(campaignDirectory, hasCoordinator(campaignDirectory), null);
   }
 
   /** Must not be called by the coordinator itself; see {@link OutputLock#isLocked}. */
@@ -60,23 +63,24 @@ public record CampaignSnapshot(
   /**
    * Does not probe the lock, so the coordinator itself may call it.
    *
-   * @param hasNoFinding takes a trial's ID, or null if it is not published, and an attempt's
-   *     relative directory. Such an attempt is not analyzed unless it has a recording that is not
-   *     published
+   * @param liveProgress that of the running coordinator, or null. With it, a running or invalid
+   *     attempt is analyzed only if that coordinator knows more of it than {@code campaign.json}
+   *     states. Judging hundreds of those again would take minutes
    */
   public static CampaignSnapshot read(
-      Path campaignDirectory, boolean running, BiPredicate<@Nullable String, String> hasNoFinding)
+      Path campaignDirectory, boolean running, @Nullable CampaignProgress liveProgress)
       throws IOException {
     CampaignResult published = CampaignFiles.read(campaignDirectory);
     Collector collector = new Collector(campaignDirectory, published, running);
     for (String name : CampaignProgress.listDirectoriesWithMissingFindings(campaignDirectory)) {
       collector.problems.add(name + ": progress.json shows findings, but their files are missing");
     }
-    for (String directory : listOpenDirectories(campaignDirectory, published, hasNoFinding)) {
-      if (!hasNoFinding.test(null, directory)
-          || TrialFiles.hasOutcome(campaignDirectory.resolve(directory))) {
-        collector.addDirectory(directory);
-      }
+    Set<String> directories = listOpenDirectories(campaignDirectory, published);
+    if (liveProgress != null) {
+      directories.removeAll(listUnchangedDirectories(campaignDirectory, published, liveProgress));
+    }
+    for (String directory : directories) {
+      collector.addDirectory(directory);
     }
     List<TrialSummary> trials = List.copyOf(collector.trialsById.values());
     CampaignResult result =
@@ -104,10 +108,7 @@ public record CampaignSnapshot(
   }
 
   /** Returns the unlisted attempts, and the invalid ones that a coordinator may have reopened. */
-  private static Set<String> listOpenDirectories(
-      Path campaignDirectory,
-      CampaignResult published,
-      BiPredicate<@Nullable String, String> hasNoFinding)
+  private static Set<String> listOpenDirectories(Path campaignDirectory, CampaignResult published)
       throws IOException {
     Set<String> directories = new TreeSet<>();
     for (Path directory : AttemptKey.listDirectories(campaignDirectory)) {
@@ -115,15 +116,39 @@ public record CampaignSnapshot(
     }
     for (TrialSummary trial : published.trials()) {
       trial.attempts().stream()
-          .filter(
-              attempt ->
-                  attempt.counts() != null
-                      || !trial.pending()
-                      || (hasNoFinding.test(trial.trialId(), attempt.directory())
-                          && hasPublishedRecording(campaignDirectory, attempt)))
+          .filter(attempt -> attempt.counts() != null || !trial.pending())
           .forEach(attempt -> directories.remove(attempt.directory()));
     }
     return directories;
+  }
+
+  /** The manifest has a loss before the progress. */
+  private static Set<String> listUnchangedDirectories(
+      Path campaignDirectory, CampaignResult published, CampaignProgress progress)
+      throws IOException {
+    List<AttemptSummary> attempts = TrialSummary.listAttempts(published.trials());
+    KnownFindings known = new KnownFindings();
+    JsonFiles.readIfExists(
+            campaignDirectory.resolve(CampaignManifests.FILE_NAME), CampaignManifest.class)
+        .ifPresent(known::addManifest);
+    Map<String, CampaignManifest.Finding> unpublished = known.listOmitted(attempts);
+    Set<String> trialIds =
+        unpublished.values().stream()
+            .map(CampaignManifest.Finding::trialId)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            attempts.stream()
+                .filter(
+                    attempt ->
+                        attempt.counts() == null && !unpublished.containsKey(attempt.attemptId()))
+                .filter(attempt -> hasPublishedRecording(campaignDirectory, attempt))
+                .map(AttemptSummary::directory),
+            progress.attempts().stream()
+                .filter(attempt -> !trialIds.contains(attempt.trialId()))
+                .map(CampaignStatus.RunningAttempt::directory)
+                .filter(name -> !TrialFiles.hasOutcome(campaignDirectory.resolve(name))))
+        .filter(name -> !progress.findings().containsKey(name))
+        .collect(Collectors.toSet());
   }
 
   private static boolean hasPublishedRecording(Path campaignDirectory, AttemptSummary attempt) {

@@ -6,16 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
-import org.lossmeter.coordinator.attempt.JsonFiles;
-import org.lossmeter.coordinator.campaign.CampaignManifests;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.KnownFindings;
@@ -47,42 +41,9 @@ public record StatusReading(
     // Read first, the progress never counts a trial that the snapshot lacks.
     CampaignProgress progress = CampaignProgress.readFrom(directory).orElse(null);
     CampaignSnapshot snapshot =
-        CampaignSnapshot.read(
-            directory,
-            running,
-            running && progress != null
-                ? createSkipRule(directory, progress)
-                : (trialId, name) -> false);
+        CampaignSnapshot.read(directory, running, running ? progress : null);
     return Optional.of(
         new StatusReading(snapshot, progress, snapshot.listMissingEvidence(directory)));
-  }
-
-  /**
-   * Selects the running and the invalid attempts in which the coordinator has found nothing.
-   * Judging hundreds of those again would take minutes. The manifest has a loss before the
-   * progress.
-   */
-  private static BiPredicate<@Nullable String, String> createSkipRule(
-      Path directory, CampaignProgress progress) throws IOException {
-    Set<String> trialIdsWithFindings =
-        JsonFiles.readIfExists(
-                directory.resolve(CampaignManifests.FILE_NAME), CampaignManifest.class)
-            .stream()
-            .flatMap(manifest -> manifest.findings().values().stream())
-            .map(CampaignManifest.Finding::trialId)
-            .collect(Collectors.toSet());
-    Map<String, String> runningTrialIds =
-        progress.attempts().stream()
-            .collect(
-                Collectors.toMap(
-                    CampaignStatus.RunningAttempt::directory,
-                    CampaignStatus.RunningAttempt::trialId));
-    return (publishedTrialId, name) -> {
-      String trialId = runningTrialIds.getOrDefault(name, publishedTrialId);
-      return trialId != null
-          && !trialIdsWithFindings.contains(trialId)
-          && !progress.findings().containsKey(name);
-    };
   }
 
   public State decideState() {
