@@ -106,7 +106,8 @@ public final class ResourceModel {
       Resources resources =
           new Resources(
               millicores + warmUpMillicores,
-              role == Role.DATABASE ? node.memoryBytes() : estimateMemoryBytes(role, settings),
+              (role == Role.DATABASE ? node.memoryBytes() : 0)
+                  + estimateMemoryBytes(role, settings),
               PROCESS_DISK_BYTES + writeDiskBytes,
               Traffic.NONE,
               role == Role.DATABASE || role == Role.WORKER ? 1 : 0);
@@ -185,6 +186,7 @@ public final class ResourceModel {
             .estimateNodeResources(settings.withLoad(settings.load().withDuration(loadDuration)));
   }
 
+  /** Omits what the adapter estimates for a database node. */
   private static long estimateMemoryBytes(Role role, TrialSettings settings) {
     LoadSettings load = settings.load();
     return switch (role) {
@@ -201,7 +203,12 @@ public final class ResourceModel {
           WORKER_MEMORY_BYTES + 2 * new RoundSchedule(settings).estimateControllerBytes();
       case FAILOVER_MANAGER ->
           settings.failover().hasBuiltinManager() ? JVM_MEMORY_BYTES : FAILOVER_TOOL_MEMORY_BYTES;
-      case LEDGER, DATABASE -> JVM_MEMORY_BYTES;
+      case LEDGER -> JVM_MEMORY_BYTES;
+      // A real server may have a volume, which is a process of its own.
+      case DATABASE ->
+          hasBuiltinDatabase(settings) || settings.database().cluster() != null
+              ? 0
+              : WORKER_MEMORY_BYTES;
     };
   }
 
@@ -239,7 +246,7 @@ public final class ResourceModel {
    */
   private static long getMinMillicores(Role role, TrialSettings settings) {
     return switch (role) {
-      case DATABASE -> hasBuiltinDatabase(settings) ? 90 : 180;
+      case DATABASE -> hasBuiltinDatabase(settings) ? 90 : 200;
       case WORKER -> 60;
       case LEDGER -> 35;
       case CONTROLLER -> 60;
