@@ -42,3 +42,17 @@ in place of ten). No constant suits both, so the estimates describe the faster c
 A light `kill-9` or `pause` round, from its recording: 5.0 s of load window, the fault's own steps, 3.0 s of detection, 4.5 s of settling, a read of 0.6 to
 1.3 s and a restore of 0.4 to 1.7 s. The window and the settle time are evidence that the rules check, and the detection timeout is the user's. The
 controller's own gaps add up to less than 0.2 s. A settle time of 4 s would gain 3% and halve the margin for a late promotion, so no wait was changed.
+
+## Result, and what stands in the way
+
+docs/measurements.md has the runs. They also include the shared ledger JVMs, which took a round from about 12 to 10.5 core-seconds; the rest of the
+factor of 1.9 is density. The target of 200 rounds per allotted core-hour is missed in those 6-minute campaigns, which spend a minute on their ramp. With
+42 trials of about 180 s on 32 cores, a long campaign should give about 260, which was not measured. At 10 core-seconds per round and 85% use the limit is 306, so
+400 needs a cheaper round, not a denser packing.
+
+MySQL misses its 240 by far. Two trials of six rounds, one at a time on 2 cores, took 28 core-seconds per round and gave 72 rounds per core-hour; 240 allows 12.7.
+At 100 writes/s the servers used 0.42 cores, the workers 0.11 to 0.19, the agent 0.11 to 0.19 and the controller 0.11. Three such trials on 2 cores
+were overloaded, and six of seven attempts were inconclusive. That campaign of two ended after 0.91 times its estimate, which now adds 15 s of set-up and 6 s per round
+for real servers. Those two figures come from MySQL alone.
+
+Staggered starts and the guard against a full disk ran only in virtual time: trials of a few minutes are too short to be staggered.
