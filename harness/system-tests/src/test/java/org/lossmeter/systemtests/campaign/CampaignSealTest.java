@@ -170,6 +170,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
     SimulatedController controller = awaitNextController();
     monday.waitUntil(() -> fixture.readStatus("monday").contains(": load"));
     ProcessPlan ledgerNode = controller.getPlan().getProcess("ledger-1");
+    controller.beginFault();
     fleet.disconnectAgent(ledgerNode.agent());
     controller.commitRecording(3, List.of(ledgerNode));
     controller.abortAttempt();
