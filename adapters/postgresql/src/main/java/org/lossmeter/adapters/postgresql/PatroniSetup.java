@@ -78,8 +78,7 @@ final class PatroniSetup {
 
   private static final int ETCD_PEER_PORT = 2380;
   private static final String ALTERED_FILE = "altered.conf";
-  private static final String OWN_TIMELINE_LINE =
-      ServerParameters.formatLine("recovery_target_timeline", "current");
+  private static final int TIMELINE_DIGIT_COUNT = 8;
   private static final Duration OWN_TIMELINE_TIMEOUT = Duration.ofSeconds(30);
   private static final String ROUTER_FILE = "haproxy.cfg";
   private static final int HEALTH_CHECKS_PER_TTL = 10;
@@ -215,7 +214,6 @@ final class PatroniSetup {
     }
     request.stopForRebuild(new IOException("Patroni did not make it a standby"));
     directory.deleteRecursively(PostgresqlSetup.DATA_DIRECTORY);
-    directory.writeFile(ALTERED_FILE, readAlteredFile(directory).replace(OWN_TIMELINE_LINE, ""));
     request.process().startOrThrow();
   }
 
@@ -226,14 +224,31 @@ final class PatroniSetup {
   private static boolean startOnOwnTimeline(
       RestoreRequest request, ServerDirectory directory, SqlSessionPool pool) throws IOException {
     request.process().killProcess();
-    directory.writeFile(ALTERED_FILE, readAlteredFile(directory) + OWN_TIMELINE_LINE);
+    deleteLaterTimelines(directory);
     return request.process().startProcess()
         && Polling.<IOException>waitUntil(
             OWN_TIMELINE_TIMEOUT, () -> isAnswering(pool, request.node().name()));
   }
 
-  private static String readAlteredFile(ServerDirectory directory) throws IOException {
-    return Files.readString(directory.resolveLocalPath(ALTERED_FILE));
+  /**
+   * Deletes the history files of the timelines after that of the last WAL segment. With another
+   * {@code recovery_target_timeline} than {@code latest}, Patroni would keep restarting the server.
+   */
+  private static void deleteLaterTimelines(ServerDirectory directory) throws IOException {
+    String walDirectory = PostgresqlSetup.DATA_DIRECTORY + "/pg_wal";
+    if (!Files.isDirectory(directory.resolveLocalPath(walDirectory))) {
+      return;
+    }
+    List<Path> segments = directory.listFiles(walDirectory, "[0-9A-F]{24}");
+    for (Path history : directory.listFiles(walDirectory, "[0-9A-F]{8}\\.history")) {
+      if (!segments.isEmpty() && parseTimeline(history) > parseTimeline(segments.get(0))) {
+        Files.delete(history);
+      }
+    }
+  }
+
+  private static long parseTimeline(Path walFile) {
+    return Long.parseLong(walFile.toFile().getName().substring(0, TIMELINE_DIGIT_COUNT), 16);
   }
 
   private static boolean isAnswering(SqlSessionPool pool, String node) {

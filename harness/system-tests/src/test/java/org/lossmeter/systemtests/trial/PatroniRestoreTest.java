@@ -80,6 +80,10 @@ class PatroniRestoreTest {
       assertThat(trial.outputDirectory.resolve("logs/database-1/output.log"))
           .content()
           .doesNotContain("checkpoint starting: force wait");
+      assertThat(Files.readAllLines(trial.outputDirectory.resolve("logs/database-1/output.log")))
+          .as("Patroni must not keep restarting the server while its rows are checked")
+          .filteredOn(line -> line.contains("received fast shutdown request"))
+          .hasSizeLessThan(5);
     }
   }
 
