@@ -59,6 +59,19 @@ stalled for 3 s. With `load.timeout=700ms` and no other load, the same trial los
 | Five builds share the tests by tag and by three skip flags | The system tests waited 16 minutes for the tests of `adapter-mysql` and `simulation`, and now wait only for the compiler. One build is `mvn verify` itself |
 | The system tests' processes use the class data archive | They had inherited a class path that began with `target/test-classes`, for which the JVM refuses the dump. The gain here was not measured alone; [startup.md](startup.md) has 7 CPU-seconds a trial |
 
+The script then took 21 min 16 s (8770d33e, one run, with some other load), and no trial was starved. The cores were 95% busy for the first five minutes.
+
+| Build | Starts at | Takes | Tests |
+|---|--:|--:|--:|
+| Extended system tests and the oracle | 0:00 | 12:11 | 318 |
+| `mvn verify` | 0:00 | 9:46 | 4,323 |
+| Extended simulations | 0:00 | 7:25 | 119 |
+| Extended tests of the other modules | 0:00 | 8:17 | 485 |
+| Lint and PostgreSQL 15, then the example adapter | 8:19 | 12:56 | 213 |
+
+The last build is the critical path, and runs alone on four threads for its last nine minutes. More threads would shorten it, but it wrote up
+to 250 MB/s to the disk with four, so that was not tried.
+
 Not built:
 
 - **A lock or budget for the disk.** It would serialize the MySQL tests, and cannot span several Maven builds.
