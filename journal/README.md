@@ -40,6 +40,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The layout of a campaign's report](report-layout.md)
 - [Live status, metrics and hooks](live-status.md)
 - [Kept data and the drawn seed](kept-data.md)
+- [Reducing a loss and testing its fix](reproduce.md)
 
 ## The ledger
 
@@ -79,6 +80,8 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [One owner agent for each existing cluster](owner-agent.md)
 - [A campaign on 1,000 agents](fleet-scale.md)
 - [Running on many machines](scale.md)
+- [Admission by measured use](measured-admission.md)
+- [Staggered starts](staggered-starts.md)
 
 ## Real servers
 
@@ -115,6 +118,8 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The built-in database's state store](state-store.md)
 - [Log retention and state transfer](log-retention.md)
 - [Database nodes that restart with an old disk](old-database-disks.md)
+- [The size of the state](state-size.md)
+- [CPU and memory of the built-in nodes](node-cost.md)
 
 ## Speed
 
@@ -132,6 +137,8 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [Reading a night's recordings](reading-a-night.md)
 - [Trial start-up](startup.md)
 - [The FUSE volume's throughput](volume-throughput.md)
+- [The length of a round on real servers](round-length.md)
+- [The SQL workers' CPU time per commit](sql-client-cpu.md)
 
 ## Checking lossmeter itself
 

@@ -16,3 +16,104 @@ Twelve trials of 20 million writes and 12 rounds ran on `e77c9385`: two on each 
 a 2-core machine, with the ledger nodes on three more. The shared machines were 67 to 82% busy, and 142 of 144 rounds were conclusive. Both
 others were first rounds on one machine, where the harness delayed a step while the JVMs compiled. The night therefore runs two trials per
 3-core machine, which costs about 710 core-hours instead of 900.
+
+## The night on `e77c9385`
+
+The unedited `examples/night.yaml` ran once, all trials at once, on 158 three-core machines for the trials, 46 two-core machines for the ledger and
+a four-core coordinator, with clocks 5 to 50 ms off. That build admitted one full trial per agent by its disk estimate, so each trial machine ran
+two agents. The ledger machines had the build's own density, 21 nodes. The machines were virtual, and their traffic passed through tunnels that
+used their own cores. They were released in groups as they drained, and cost about 780 core-hours.
+
+A ledger machine was destroyed in minute 17 and a trial machine in minute 19. One machine was slowed in minute 20, one cut off for two minutes in
+minute 21, and the coordinator was killed and resumed in minute 25. One more machine vanished in minute 35. The speed work of the following commits
+began from the earlier single-machine profile while this night ran, and was redirected by its first five minutes.
+
+`benchmarks/night` has the scripts: `start-agent` on each machine, `install` and `start-coordinator` on the coordinator, and afterwards
+`extract_attempts.py` and `print_time_table.py`.
+
+### Time against the limit
+
+| | Minutes | How it is counted |
+|---|--:|---|
+| **Measured** | **94.7** | From the campaign's start to its report; 1.7 times the limit |
+| **Limit** | **55.6** | 200 million writes at the prescribed 60,000/s. No hardware shortens that |
+| Limit with the outages | 77.5 | The median load of `double-failure`, whose outages skip 29% of the schedule, which is then made up |
+| CPU roofline | 24.4 | 57.2 billion writes at 14.5 µs on 566 cores. The trials used a median of 22.2 µs |
+
+288 of the 300 trials finished. The others, and one control, used up their reruns in the first six minutes, so the answer was `not_yet` (1.08%).
+34,459 of 34,568 rounds were conclusive (99.68%), none with loss and none unresolved, and the calibration was exact (316 of 316).
+
+### Phases
+
+A machine has finished a phase when the last attempts of its trials have. Set-up therefore includes reruns and continuations; half of the first attempts
+that began their load did so within 1.1 minutes, and 90% within 2.3.
+
+| Phase, in minutes from the start | Half of the machines | 90% | The last | Tail |
+|---|--:|--:|--:|--:|
+| Set-up | 2.3 | 17.8 | 38.7 | 20.9 |
+| Load and rounds | 63.3 | 80.0 | 93.8 | 13.8 |
+| Final read | 63.6 | 80.1 | 93.9 | 13.8 |
+| Collection | 63.8 | 80.2 | 94.0 | 13.8 |
+
+| Single requests, in ms: the median worker (the worst) | p50 | p99 |
+|---|--:|--:|
+| A write, including those during faults | 30 (76) | 803 (3,178) |
+| An ack until the ledger has committed it | 11 (15) | 79 (255) |
+
+Between faults, a write took 27 ms, and 93 ms at p99.
+
+### What the machines did until 90% had finished
+
+These are the kernel's counters, sampled every 5 s until a machine was released. "Packets" is interrupt time. System calls include the sending and
+receiving side of TCP, and the file system, which the counters do not separate.
+
+| Machines | Computing | System calls | Packets | Waiting for the disk | Waiting for the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| 159 with trials | 28.0% | 20.8% | 10.0% | 0.7% | 2.7% | 37.8% |
+| 45 with ledger nodes | 12.8% | 30.2% | 6.9% | 3.6% | 5.3% | 41.1% |
+| Coordinator | 40.2% | 8.5% | 1.9% | 0.2% | 5.3% | 43.9% |
+
+Idle machines waited for the load's next 1 ms tick or for a failover, or had finished. By the controllers' logs, a trial spent 45% of its load writing
+between rounds, 26% in fault steps and waiting for the failover, 15% settling, 8% reading and 6% restoring. The load continues through all of those.
+
+### Why the last were last
+
+Eighteen trials finished after minute 80.2.
+
+| Trials | Cause |
+|--:|---|
+| 7 | **A fault.** They lost their ledger majority in minute 17 and began again. The very last was one of those, under `double-failure` |
+| 8 | **More work on a slower machine.** `double-failure` and `cluster-power-cut` need 72 to 78 minutes of load. These first attempts also used 25 to 32 µs per write |
+| 3 | **More work and a late start.** They ran `double-failure` as reruns of the first six minutes |
+
+No trial waited for another.
+
+## What broke at the limit
+
+| Failure | Cause | Change |
+|---|---|---|
+| 127 attempts became invalid in the first six minutes | Each ledger machine warmed up 21 JVMs at once and had no idle time for over three minutes. Each rerun added three more starts to the same machines | [Shared ledger JVMs](ledger-hosts.md), and [paced starts](measured-admission.md). A ledger that fails before the first fault uses no rerun |
+| One destroyed ledger machine made 17 of its 20 attempts invalid | All replacements copied from the same two survivors at once | [Replacement in turn](ledger-replacement.md#many-attempts-at-once) |
+| The coordinator used two cores, and `--resume` took ten minutes to adopt all attempts | It decoded each segment three times, and judged every running attempt again from its first round before it adopted the next | Segments are decoded once, and adoption comes first. Not measured again at this size |
+| A lost trial machine took about 200 s until its continuation began | The controller's successor waited 60 s for the lost worker, and the coordinator then took 110 s to collect the attempt | None |
+
+Of the 97 inconclusive rounds in the 288 last attempts, 51 were among their first ten. Ten had a link delay towards a former primary that carried no byte.
+
+## Two repeats on `f5cdc453`
+
+After the first two changes, 24 full-size trials with the controls ran on 14 three-core machines and three ledger machines with two cores each, with one
+agent per machine and the default admission. This is a twelfth of the night, because the budget did not allow a second whole one.
+
+| | `e77c9385` | `f5cdc453` |
+|---|---|---|
+| Attempts that became invalid at their start | 127, for 313 trials | 0, for 37 trials |
+| Attempts that a destroyed ledger machine made invalid | 17 of 20 | 0 of 21; the last replacement began 46 s after the first |
+| Inconclusive rounds | 51 of the first 2,880 | 0 of the first 1,324 |
+
+Pacing has a price: the last full trial began seven minutes after the first, because it also waited for a control's machine.
+
+## What stands in the way
+
+The pace of the load is the limit, and the outages that the faults cause add 22 minutes to the slowest fault. A night without harness failures would take
+about 85 minutes, which was the longest load. Starting the two slow faults first, and on the fastest machines, is the only scheduling gain left. Faster code
+buys fewer machines instead of a shorter night. Disk decides that now: a trial stores [9 to 10 GB](state-size.md), so a machine with 25 GB holds two.

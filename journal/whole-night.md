@@ -1,7 +1,7 @@
 # The whole night
 
 This night ran on `ff28a870`, a development build that never landed. Its speed work, its changes to placement and to the oracle,
-and the commits named below are not in this history; its bug fixes were taken over one by one. docs/measurements.md has the figures. The machines were held for about 870 core-hours, and each fault's 25 machines were
+and the commits named below are not in this history; its bug fixes were taken over one by one. On 370 two-core machines, 299 of 300 trials finished in 88 minutes, with 35,920 of 35,937 rounds conclusive and none with loss. [A later night](where-the-time-goes.md) has the current figures. The machines were held for about 870 core-hours, and each fault's 25 machines were
 released when their trials had ended.
 
 ## What rehearsals at the night's density found
