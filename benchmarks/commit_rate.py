@@ -60,6 +60,21 @@ def hold_cluster(output_directory, settings):
             process.terminate()
 
 
+def create_load_account(database: str, primary: str, password: str) -> str:
+    """Returns a user for a trial on the held cluster. MySQL's administrator overrides read_only, so it is refused."""
+    if database == "postgresql":
+        return "lossmeter"
+    host, port = primary.split(":")
+    privileges = ["Create", "Drop", "Insert", "Select", "Repl_client", "Repl_slave"]
+    # The administrator lacks GRANT OPTION.
+    script = f"""CREATE USER probe_load IDENTIFIED BY '{password}';
+        UPDATE mysql.user SET {", ".join(f"{name}_priv = 'Y'" for name in privileges)} WHERE user = 'probe_load';
+        FLUSH PRIVILEGES"""
+    command = ["mysql", "--no-defaults", f"--host={host}", f"--port={port}", "--user=lossmeter"]
+    subprocess.run(command, input=script, env=os.environ | {"MYSQL_PWD": password}, text=True, check=True)
+    return "probe_load"
+
+
 def run_reference(command, environment, pattern, script=None):
     output = subprocess.run(
         command, input=script, env=os.environ | environment, stdout=subprocess.PIPE, text=True, check=True
@@ -154,7 +169,8 @@ def main():
     with tempfile.TemporaryDirectory() as name, hold_cluster(Path(name, "cluster"), settings) as (nodes, table):
         directory = Path(name)
         password_file = directory / "cluster/database.token"
-        cluster = {"nodes": nodes, "user": "lossmeter", "password_file": str(password_file)}
+        user = create_load_account(options.database, nodes[0], password_file.read_text())
+        cluster = {"nodes": nodes, "user": user, "password_file": str(password_file)}
         if options.tls:
             cluster["ca_file"] = "cluster/database.pem"
         configuration_file = directory / "local.yaml"
