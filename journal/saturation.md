@@ -21,6 +21,11 @@ The window's marker starts the extra writes. A round needs that marker from ever
 Extra acks could hide idle time in the two rules that convert acks to milliseconds. `StepDelivery` therefore takes the window's rate of acks, and
 `LoadTimeline` caps each sample at its schedule.
 
+A review found a third such rule. The window's share of 90% acks is a total, so a primary that took four times the schedule for 3 s, and a twentieth of it for the
+last 2 s, got `zero_loss`, although its replicas had caught up. The window now counts the backlog that a load without extra writes would have had at its end.
+A cap on each sample was rejected there, because a short stall from which the primary recovers would make a round inconclusive. The samples cover only
+the last 2 s of the window, and merge while at least half of the schedule is acknowledged, so a rate between 50% and 90% can still pass.
+
 A connection's queue of 48 KiB takes longer than `load.timeout` on a slow server. A limit on the oldest write's age would still admit a burst
 that takes seconds, so each connection has a window that follows its latency.
 

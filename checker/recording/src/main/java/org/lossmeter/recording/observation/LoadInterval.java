@@ -19,7 +19,12 @@ public record LoadInterval(LoadObservation start, LoadObservation end) {
 
   /** Returns the milliseconds of the scheduled load that {@code node} did not acknowledge. */
   public long computeIdleMillis(String node) {
-    long missingCount = countExpectedAcks() - countAcks(node);
+    return computeIdleMillis(countAcks(node));
+  }
+
+  /** Returns the milliseconds of the scheduled load that {@code ackCount} acks leave over. */
+  public long computeIdleMillis(long ackCount) {
+    long missingCount = countExpectedAcks() - ackCount;
     return countIncrease(LoadObservation::millis) * missingCount / Math.max(1, countExpectedAcks());
   }
 }

@@ -240,8 +240,22 @@ public record LoadRules(RoundRules round, TrialFacts facts, Reasons reasons) {
         && !hasAckShortfall(reportedAckCount, window)) {
       reasons.add(ReasonDetail.UNMARKED_CLIENTS, unmarkedCount, clientCount);
     } else {
-      checkAckShare(primary, ackCount, window);
+      checkAckShare(primary, limitToSchedule(round, window, primary, ackCount), window);
     }
+  }
+
+  /**
+   * Limits the {@code ackCount} of {@code node} in {@code window} to what a load without extra
+   * writes would have had, so that early extra acks hide no shortfall just before the fault.
+   */
+  static long limitToSchedule(RoundRules round, LoadInterval window, String node, long ackCount) {
+    if (!round.rounds().recording.trial().hasSaturatingLoad()) {
+      return ackCount;
+    }
+    long backlogCount =
+        new LoadTimeline(round.observed().samples(), /* saturating= */ true)
+            .computeBacklogCount(node, window.start().millis(), window.end().millis());
+    return Math.min(ackCount, Math.max(0, window.countExpectedAcks() - backlogCount));
   }
 
   private void checkAckShare(String node, long ackCount, LoadInterval window) {

@@ -72,23 +72,47 @@ final class LoadTimeline {
     double expectedCount = 0;
     double ackCount = 0;
     for (LoadSample sample : samples.loadSamples()) {
-      long overlapMillis =
-          Math.min(endMillis, sample.endMillis()) - Math.max(startMillis, sample.startMillis());
-      if (overlapMillis > 0) {
-        double share = (double) overlapMillis / (sample.endMillis() - sample.startMillis());
-        long expected = sample.scheduled() - sample.stalled();
-        expectedCount += share * (double) expected;
-        // Extra acks do not make up for the idle time of another sample.
-        ackCount +=
-            share
-                * (double)
-                    (saturating ? Math.min(expected, sample.countAcks()) : sample.countAcks());
-      }
+      double share = computeOverlapShare(sample, startMillis, endMillis);
+      long expected = sample.scheduled() - sample.stalled();
+      expectedCount += share * (double) expected;
+      // Extra acks do not make up for the idle time of another sample.
+      ackCount +=
+          share
+              * (double) (saturating ? Math.min(expected, sample.countAcks()) : sample.countAcks());
     }
     return Math.round(
         (double) (endMillis - startMillis)
             * (expectedCount - ackCount)
             / Math.max(1, expectedCount));
+  }
+
+  /**
+   * Returns the scheduled writes of the interval by which {@code node} was behind at its end. Acks
+   * beyond the schedule compensate for an earlier shortfall, and for no later one.
+   */
+  long computeBacklogCount(String node, long startMillis, long endMillis) {
+    double totalCount = 0;
+    for (List<LoadSample> load : loadByWorker.values()) {
+      double backlogCount = 0;
+      for (LoadSample sample : load) {
+        long missingCount =
+            sample.scheduled()
+                - sample.stalled()
+                - sample.acknowledgedByNode().getOrDefault(node, 0L);
+        double share = computeOverlapShare(sample, startMillis, endMillis);
+        backlogCount = Math.max(0, backlogCount + share * (double) missingCount);
+      }
+      totalCount += backlogCount;
+    }
+    return Math.round(totalCount);
+  }
+
+  private static double computeOverlapShare(LoadSample sample, long startMillis, long endMillis) {
+    long overlapMillis =
+        Math.min(endMillis, sample.endMillis()) - Math.max(startMillis, sample.startMillis());
+    return overlapMillis > 0
+        ? (double) overlapMillis / (sample.endMillis() - sample.startMillis())
+        : 0;
   }
 
   private static RangeSet selectLoad(List<LoadSample> load, Predicate<LoadSample> condition) {

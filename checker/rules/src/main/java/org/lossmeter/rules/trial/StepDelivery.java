@@ -31,7 +31,9 @@ record StepDelivery(RoundRules round, LoadInterval window) {
     }
     long ackCount = round.getAcks(primary).intersect(writes).getCardinality();
     boolean first = round.observed().findFirstInjection().filter(step::equals).isPresent();
-    long windowIdleMillis = first ? Math.max(0, window.computeIdleMillis(primary)) : 0;
+    long windowAckCount =
+        LoadRules.limitToSchedule(round, window, primary, window.countAcks(primary));
+    long windowIdleMillis = first ? Math.max(0, window.computeIdleMillis(windowAckCount)) : 0;
     long expectedCount =
         round.rounds().recording.trial().hasSaturatingLoad()
             ? Math.max(window.countExpectedAcks(), window.countAcks(primary))

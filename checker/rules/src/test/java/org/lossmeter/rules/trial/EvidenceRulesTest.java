@@ -233,6 +233,28 @@ class EvidenceRulesTest {
         .isEqualTo(idle ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
   }
 
+  /** The window's total of acks meets its schedule in every row. The fault is at 6,000 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "4000, 6000, 0, true",
+    "5400, 6000, 0, true",
+    "5500, 6000, 0, false",
+    "4000, 5000, 0, false",
+    "5600, 6000, 400, true",
+    "4000, 5000, 400, false"
+  })
+  void extraAcksDoNotCompensateForALaterShortfall(
+      long startMillis, long endMillis, long delayMillis, boolean insufficient) {
+    maxRate = 10_000;
+    deliveryMillis = Map.of("fault", delayMillis);
+    samples
+        .setState(1_000, 6_000, SamplesBuilder.State.SATURATED)
+        .setState(startMillis, endMillis, SamplesBuilder.State.SLOW);
+
+    assertThat(findReasons().keySet())
+        .isEqualTo(insufficient ? Set.of(Reason.INSUFFICIENT_ACKS) : Set.of());
+  }
+
   @Test
   void laterStepWithoutAnyMarkerIsUnderLoad() {
     addEarlierStep("apply-stall", List.of(OTHER), "signal");

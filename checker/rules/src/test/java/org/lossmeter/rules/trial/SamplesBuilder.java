@@ -24,6 +24,10 @@ public final class SamplesBuilder {
     ACKNOWLEDGED,
     /** Only database-2 acknowledged them. */
     MOVED,
+    /** Database-1 acknowledged a twentieth of the scheduled rate. */
+    SLOW,
+    /** Database-1 acknowledged four times the scheduled rate. */
+    SATURATED,
     UNANSWERED,
     DROPPED,
     /** The worker was not scheduled to send any. */
@@ -101,6 +105,8 @@ public final class SamplesBuilder {
         switch (state) {
           case ACKNOWLEDGED -> Map.of("database-1", writeCount, "database-2", 1L, "database-3", 1L);
           case MOVED -> Map.of("database-2", writeCount);
+          case SLOW -> Map.of("database-1", writeCount / 20);
+          case SATURATED -> Map.of("database-1", 4 * writeCount);
           default -> Map.of();
         },
         state == State.STALLED);
