@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.LoadSettings;
 
 /**
  * What to reproduce, and the fix to test.
@@ -21,7 +22,7 @@ public record ReproductionRequest(
     List<String> unsetNames) {
   public ReproductionRequest {
     Stream.concat(overrides.stream(), unsetNames.stream())
-        .filter(argument -> argument.matches("(?s)\\s*(seed|fault)\\b.*"))
+        .filter(argument -> argument.matches("(?s)\\s*(seed|fault|harness_faults)\\b.*"))
         .findFirst()
         .ifPresent(
             argument -> {
@@ -30,6 +31,17 @@ public record ReproductionRequest(
                       + argument.split("=", 2)[0]
                       + ", because it is tested against the same fault, with new seeds");
             });
+  }
+
+  /** Refuses a fix that changes the rate, because fewer writes can hide a loss. */
+  static void requireSameLoad(LoadSettings unchanged, LoadSettings changed) {
+    if (changed.autoRate() != unchanged.autoRate()
+        || changed.rate() != unchanged.rate()
+        || changed.maxRate() != unchanged.maxRate()
+        || !changed.stages().equals(unchanged.stages())) {
+      throw new UsageException(
+          "a fix cannot change load.rate, load.max_rate or load.stages, because it is tested under the same load");
+    }
   }
 
   boolean hasFix() {

@@ -105,6 +105,7 @@ public final class ReproductionRun {
             .stream()
             .distinct()
             .toList();
+    ReproductionRequest.requireSameLoad(trials.get(0).load(), trials.get(trials.size() - 1).load());
     Preflight.checkSettings(trials, options.fleet());
     Preflight.checkLocalCapacity(trials, options.fleet(), directory);
     OutputLock lock = OutputLock.acquire(directory);
@@ -142,7 +143,8 @@ public final class ReproductionRun {
                 .formatted(
                     source.number(),
                     source.attemptId(),
-                    Numbers.formatCount(TrialTemplate.ROUND_COUNT, "round")));
+                    Numbers.formatCount(
+                        unchanged.resolveSettings(source.steps()).fault().count(), "round")));
     Sample original;
     StepList steps;
     if (earlier.isPresent()) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -43,15 +44,22 @@ record TrialTemplate(@JsonValue Map<String, String> valuesByName) {
     }
     values.keySet().removeIf(name -> name.matches(REPLACED_NAMES));
     if (!settings.load().stages().isEmpty()) {
-      values.put("load.rate", Long.toString(settings.load().getPeakRate()));
+      values.put("load.rate", Long.toString(settings.load().getPeakScheduledRate()));
     }
     List<HarnessFault> concurrentFaults =
         settings.harnessFaults().stream().filter(fault -> fault.at() == null).toList();
     if (!concurrentFaults.isEmpty()) {
       values.put("harness_faults", Json.getMapper().valueToTree(concurrentFaults).toString());
     }
+    // The file's own steps would upgrade each node that they restart, which most presets do not.
+    boolean upgrades = settings.findUpgradeBinaries().isPresent();
+    if (!upgrades) {
+      values.remove("database.upgrade_binaries");
+    }
+    // No restore downgrades a node, or makes it follow a newer one.
+    boolean singleRound = upgrades || Set.copyOf(settings.database().binaries()).size() > 1;
     values.put("load.duration", ROUND_COUNT * STEADY_SECONDS + "s");
-    values.put("fault.count", Integer.toString(ROUND_COUNT));
+    values.put("fault.count", Integer.toString(singleRound ? 1 : ROUND_COUNT));
     values.put("fault.requires_failover", Boolean.toString(settings.fault().requiresFailover()));
     return new TrialTemplate(values);
   }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.FaultStep;
@@ -59,6 +61,41 @@ class TrialTemplateTest {
         .isEqualTo(recorded);
     assertThat(settings.load().rate()).isEqualTo(900);
     assertThat(settings.harnessFaults()).containsExactly(recorded.harnessFaults().get(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rolling-upgrade | old             | 1 | new
+          kill-9          | old             | 4 |
+          kill-9          | [old, new, new] | 1 |
+          """)
+  void fileKeepsTheVersionsThatTheRoundRan(
+      String preset, String binaries, int roundCount, String upgradeBinaries) {
+    TrialSettings recorded =
+        loadSettings(
+            "database={type: redis, upgrade_binaries: new, binaries: " + binaries + "}",
+            "fault.type=" + preset);
+
+    TrialSettings settings =
+        createVariant(recorded).resolveSettings(StepList.of(recorded.fault().steps()));
+
+    assertThat(settings.database().binaries()).isEqualTo(recorded.database().binaries());
+    assertThat(settings.findUpgradeBinaries()).isEqualTo(Optional.ofNullable(upgradeBinaries));
+    assertThat(settings.fault().count()).isEqualTo(roundCount);
+  }
+
+  @Test
+  void fileDoesNotScheduleTheExtraWritesOfASaturatingLoad() {
+    TrialSettings recorded = loadSettings("load={stages: {duration: 1h, rate: 70}, max_rate: 900}");
+
+    TrialSettings settings =
+        createVariant(recorded).resolveSettings(StepList.of(recorded.fault().steps()));
+
+    assertThat(settings.load().rate()).isEqualTo(70);
+    assertThat(settings.load().maxRate()).isEqualTo(900);
   }
 
   @Test

@@ -95,6 +95,8 @@ class ReproduceTest extends SimulatedCampaignFixture {
         .contains("rounds that lost writes: [1]");
     assertThat(fixture.runCommand(2, "reproduce", "source", "--set=fault.count=1"))
         .contains("cannot change fault.count");
+    assertThat(fixture.runCommand(2, "reproduce", "source", "--set=load={rate: 1}"))
+        .contains("cannot change load.rate");
     assertThat(fixture.runCommand(2, "reproduce", "source", "--set=replication.mod=sync"))
         .contains("replication.mode");
     assertThat(directory.resolve("out")).doesNotExist();
