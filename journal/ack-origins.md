@@ -101,3 +101,8 @@ for exact counts, which was switched off. That change is not kept, and rule test
 Without ack times, only markers order a deposed primary's acks and its successor's end. If an operator makes the successor follow a restarted primary, all
 acks of that restart raise the upper bound: 1,282 to 2,286 on Redis, where the old rules gave 1,397 to 2,629 in another run. A deposed primary without a term that
 stopped acknowledging between a step and the next election now counts as possibly re-elected.
+
+A failback of an existing Patroni cluster showed that cost. The oracle counted 7,299 lost writes, and lossmeter 7,021 to 22,309 with `unread_primary`. The 278 writes, in three
+rounds, were a deposed primary's last acks: the read of its successor lacked them, and the failback made them present. In the round that was traced, that primary answered no poll during the read, and the
+last marker before these writes was 6 s older than the promotion, so `TermlessReelection` could not rule out that it had sent them after a re-election. The bounds hold, and the
+oracle reports a wrong class because it does not model that rule. A marker when a primary stops answering would make such a count exact.
