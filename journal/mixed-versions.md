@@ -25,4 +25,4 @@ One trial each, under semi-sync at 100 or 200 writes/s.
 | Redis 6.2 with two replicas of 8.8 | `kill-9` | `zero_loss` |
 | MySQL 8.0.22 with replicas of 8.4.2 and 9.6 | `kill-9` | Set-up failed after 3 minutes, because 9.6 fell back to async replication. That pair is now refused at once |
 
-In the MySQL upgrade, only the primary returned a final description, although all three nodes ran 8.4.2. The cause was not found; a pooled connection from before the restart is the guess.
+In the MySQL upgrade, only the primary returned a final description, although all three nodes ran 8.4.2. The descriptions have their own connection pool, which no poll refreshes, so the first one after any restart of a MySQL or MariaDB node failed, and that check missed a changed setting. It is now tried twice.

@@ -105,7 +105,16 @@ final class ClusterChecks implements AutoCloseable {
         .collect(Collectors.joining("; "));
   }
 
+  /** No poll uses this pool, so its idle connection may precede a restart of {@code node}. */
   ServerObservation describeServer(String node) throws IOException {
+    try {
+      return queryDescription(node);
+    } catch (IOException firstFailure) {
+      return queryDescription(node);
+    }
+  }
+
+  private ServerObservation queryDescription(String node) throws IOException {
     ServerObservation server = describeSettings(node);
     return pool.runQuery(
         node, STATUS_TIMEOUT, session -> runtimeChanges.addChanges(server, session));

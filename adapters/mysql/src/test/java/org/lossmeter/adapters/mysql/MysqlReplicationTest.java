@@ -56,6 +56,9 @@ class MysqlReplicationTest {
         .as("outside the replica set")
         .isEqualTo(asReplica.settings());
     checkRestartAfterFencePreventsPromotion();
+    assertThat(cluster.getAdmin().describeServer(NODE_2).version())
+        .as("the first description after a restart")
+        .isEqualTo(asReplica.version());
     checkReadNeedsNoReplica();
     checkPurgedLogIsReported(directory.resolve(NODE_2 + "-data/server/data/binlog.000001"));
   }
