@@ -205,3 +205,6 @@ after 2, 4, 6, 8, 8, 11, 42, 54, 107, 134, 294 and 456 failovers.
 At first neither build caught `recovery-drops-last-batch` in 2,040 rounds. The patch still applied, but no longer did what it says. Recovery had
 learnt to recognize a complete last frame as corruption, so the node withheld its vote and every trial that restarted it ended as invalid. The patch now
 misleads that check too. CI's check that a patch applies cannot find such a change; only running the benchmark does.
+
+The two bugs that damage only the state ran in too few real trials to compare the builds, with five rounds each and 1,896-byte payloads. Both builds caught both.
+`rejoin-keeps-divergent-state` ruled out "yes" in 1 of 2 trials on each, and `checkpoint-records-log-end` in 2 of 3 before and 1 of 3 after.

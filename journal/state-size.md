@@ -66,3 +66,9 @@ One trial of `a746a530` ran 120 rounds of `disk-stall` with 400 clients on three
 
 At the night's rate the logs take about 0.41 GB and the ledger 0.45. `kill-9` stored 95% of its writes in a short trial, which extrapolates to 9.1 GB.
 A fault that stored all 200 million would take 9.6 GB, just above the target. Log files of 8 MiB would save up to 0.07 GB; that is not built.
+
+## A wiped node at full size
+
+One trial of `e3b75d40` at 500,000 writes/s over 8 connections, on four cores, wiped its primary at 205 million rows. The node had caught up 46 s later, under
+that load, and the transfer needed no disk beyond the state itself. Both rounds were `zero_loss`. The files peaked at 11.2 GB where 11.1 were reserved, because
+the restore prolonged the load from 220 to 233 million writes.
