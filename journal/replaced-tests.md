@@ -242,3 +242,18 @@ A model that had written none of these changes read the bodies of the old tests 
 | `PowerCutOrderTest` | Restored: the three delayed survivors and the dead replica, with the assertions of the other inputs. All pass |
 
 The fix of [`cluster-lock-race`](bugs/cluster-lock-race.md) came from the same model. Its test now asks `reserveCluster` instead of `assignCluster`.
+
+## The scheduled power cut, late segments and the named scenarios
+
+A model that had written none of these changes read the old tests at e77c9385 and their replacements.
+
+| Test (commit) | Verdict |
+|---|---|
+| `EvidenceRulesTest.machinesMustLosePowerTogether`, `skewBelowTheLimitIsNoEvidenceOfZeroLoss` (4c822959) | Stricter. The limit is 5 ms instead of 100, with a row on each side, and the expected failure at 80 ms is an assertion. The rule's input is now a measurement, which `PowerCutSkewTest` compares with the true skew. Its one step makes database-2 late, and an asymmetric round trip makes either node late |
+| `oneFlagHasNoSkew`, `cutsOfOtherStepsAreNoSkew` (4c822959) | Gone with the matching of events to steps, and both guarded only against a needless `fault_interrupted`. A step now carries its own skew, and one machine has none |
+| `flagMustFollowTheDropOfPackets` (4c822959) | Gone with its rule, and narrowly weaker. The agent now schedules the flag before it asks the packet filter, so the lead cannot exceed 4 ms. `PowerSupplyTest` shows that a schedule needs no further store, but no test fails if `PowerCuts` drops the packets before it stores the schedule |
+| `AttemptChainTest.lateSegmentAddsNoRoundBeyondThePlannedOnes` (ce1e9bd0) | Stricter. The expected failure is an assertion in `UncommittedHistoryTest`, which adds a late round with a loss. It ends at the attempt's round count; `continuedTrialCountsEachRoundOnceAndItsUnreadFault` covers the sum, and `AttemptDirectoryTest` the stored count. No test has all three |
+| `successorThatAnUnfinishedStepCutsOffIsAwaited`, `lateMarkerDoesNotVerifyARestartedPrimary` (8d7a2af3) | Stricter as guards: the goals and invariants are the same, and each now fails with a mutant in `ScenarioMutationTest`. Their steps changed, so the old inputs no longer run: a successor that is also cut off from the manager, and a restart that reaches its peers |
+| `pauseAfterTheLoadIsDatedInNoEarlierRound` (76faca20) | Stricter. The same input and goal, with a further assertion that its mutant breaks |
+| `RunningFindingsTest.rowOfTheFirstRoundThatDisappearsMuchLaterIsLostThen` (76faca20) | Stricter. The three old assertions remain. It also requires the exact list of changed rounds, and that round 1 equals the whole history's |
+| `InventoryCampaignTest.boundsRerunsAndContinuesWithoutUnreachableMachine` (f0b6f423) | As strict for `max_reruns`: no assertion changed. The old input, a lost ledger before the fault, now uses no rerun on purpose. No test bounded those repetitions, so `TrialQueueTest.lostLedgerIsRequeuedUpToTheSameLimit` is new |

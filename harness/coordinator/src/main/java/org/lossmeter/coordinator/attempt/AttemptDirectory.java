@@ -140,13 +140,19 @@ public record AttemptDirectory(Path path) {
   /**
    * Durably adds the number of stored rounds to {@code reason}, the applicable one, if they can
    * keep their verdicts. The continuation runs all others, so no later segment may add a round.
+   *
+   * @param reportedRound the controller's latest known round, or 0. Only the start of a round shows
+   *     that the restore before it has reported all its findings
    */
-  Invalidity recordCollectedRounds(Invalidity reason) throws IOException {
+  Invalidity recordCollectedRounds(Invalidity reason, int reportedRound) throws IOException {
     if (!reason.majorityConfirmed() || reason.collectedRounds() != null) {
       return reason;
     }
-    Invalidity counted =
-        reason.withCollectedRounds(new SegmentStore(path).getIndex().countClosedRounds());
+    int closedCount = new SegmentStore(path).getIndex().countClosedRounds();
+    Invalidity counted = reason.withCollectedRounds(closedCount);
+    if (closedCount > 0 && reportedRound <= closedCount) {
+      counted = counted.withUnrestoredRound(closedCount);
+    }
     JsonFiles.writeDurably(path.resolve(ABORT_FILE_NAME), counted);
     return counted;
   }

@@ -313,7 +313,7 @@ public final class AttemptRunner {
                 && !recordingUnfetched
                 && isStopped(statuses, /* beforeFault= */ true);
         state.segments.collectSegments(statuses);
-        reason = recordAbort(files.recordCollectedRounds(reason));
+        reason = recordAbort(files.recordCollectedRounds(reason, state.getRound()));
         if (!reason.beforeFault() && mayHaveRunUnobserved(statuses)) {
           files.markUnobserved();
         }

@@ -81,6 +81,11 @@ final class AttemptState {
     return progress == null ? Phase.SETUP : progress.phase();
   }
 
+  /** Returns 0 if no round is known to have started. */
+  int getRound() {
+    return progress == null ? 0 : progress.round();
+  }
+
   @Nullable String getAwaitedExternalStep() {
     return progress == null ? null : progress.awaitedExternalStep();
   }

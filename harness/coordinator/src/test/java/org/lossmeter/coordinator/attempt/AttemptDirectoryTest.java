@@ -55,10 +55,10 @@ class AttemptDirectoryTest {
     AttemptDirectory attempt = new AttemptDirectory(path);
     Invalidity confirmed = attempt.recordAbort(LOST_AGENT.withMajorityConfirmed(true));
 
-    attempt.recordCollectedRounds(confirmed);
+    attempt.recordCollectedRounds(confirmed, 0);
 
     assertThat(attempt.recordAbort(confirmed)).isEqualTo(confirmed.withCollectedRounds(0));
-    assertThat(attempt.recordCollectedRounds(confirmed.withCollectedRounds(7)).collectedRounds())
+    assertThat(attempt.recordCollectedRounds(confirmed.withCollectedRounds(7), 0).collectedRounds())
         .isEqualTo(7);
   }
 }

@@ -9,8 +9,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.control.SegmentStore;
 import org.lossmeter.recording.DamagedRecordingException;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.history.HistorySegment;
@@ -78,6 +81,21 @@ class RoundLossTest {
     assertThat(interruptAttempt().roundLoss()).isNull();
   }
 
+  /** Without a later round, the damage that the restore found may be lost with the machine. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, 2", "2, 0, 1", "1, 0, 1", "0, 0, 1", "2, 7, 2"})
+  void lastCleanRoundIsKeptOnlyIfTheNextOneWasReported(
+      int reportedRound, long lostCount, int expectedRoundCount) throws IOException {
+    storeSegment(history.closeRound(0));
+    storeSegment(history.closeRound(lostCount));
+    Invalidity lostAgent = InvalidityRules.describeLostAgents("lost").withMajorityConfirmed(true);
+
+    Invalidity reason =
+        new AttemptDirectory(directory).recordCollectedRounds(lostAgent, reportedRound);
+
+    assertThat(abortAttempt(reason).keptRounds()).hasSize(expectedRoundCount);
+  }
+
   /** Each call opens the store anew, as a restarted process does. */
   private void storeSegment(HistorySegment segment) throws IOException {
     new SegmentStore(directory)
@@ -85,8 +103,12 @@ class RoundLossTest {
   }
 
   private TrialResult interruptAttempt() throws IOException {
+    return abortAttempt(InvalidityRules.COORDINATOR_EXIT);
+  }
+
+  private TrialResult abortAttempt(Invalidity reason) throws IOException {
     new AttemptInfo("attempt", Map.of(), SETTINGS, Map.of())
-        .writeInvalidRecording(directory, InvalidityRules.COORDINATOR_EXIT, List.of());
+        .writeInvalidRecording(directory, reason, List.of());
     return TrialAnalyzer.analyze(directory.resolve(TrialFiles.RECORDING));
   }
 }

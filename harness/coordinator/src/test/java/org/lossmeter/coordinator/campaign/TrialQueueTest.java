@@ -134,6 +134,19 @@ class TrialQueueTest {
   }
 
   @Test
+  void lostLedgerIsRequeuedUpToTheSameLimit() {
+    AttemptSummary beforeFault =
+        AttemptSummaries.createSummary(Verdict.INVALID, DEGRADED)
+            .withReasons(List.of(Reason.LEDGER_MAJORITY_LOST));
+    for (int number = 1; number <= TrialQueue.MAX_REQUEUE_COUNT + 2; number++) {
+      assertThat(queue.listQueuedTrials()).hasSize(1);
+      queue.recordResult(new AttemptKey(TRIAL_ID, number, "id" + number), beforeFault);
+    }
+
+    assertThat(queue.listQueuedTrials()).isEmpty();
+  }
+
+  @Test
   void aLedgerThatIsLostBeforeTheFaultUsesNoRerun() {
     queue =
         new TrialQueue(
