@@ -257,3 +257,10 @@ A model that had written none of these changes read the old tests at e77c9385 an
 | `pauseAfterTheLoadIsDatedInNoEarlierRound` (76faca20) | Stricter. The same input and goal, with a further assertion that its mutant breaks |
 | `RunningFindingsTest.rowOfTheFirstRoundThatDisappearsMuchLaterIsLostThen` (76faca20) | Stricter. The three old assertions remain. It also requires the exact list of changed rounds, and that round 1 equals the whole history's |
 | `InventoryCampaignTest.boundsRerunsAndContinuesWithoutUnreachableMachine` (f0b6f423) | As strict for `max_reruns`: no assertion changed. The old input, a lost ledger before the fault, now uses no rerun on purpose. No test bounded those repetitions, so `TrialQueueTest.lostLedgerIsRequeuedUpToTheSameLimit` is new |
+
+Another independent model read the tests that decfb7a6 replaced, and did not run them without their fixes.
+
+| Test | Verdict |
+|---|---|
+| `SentinelSiteTest`, now the async row of `SiteTrialTest` | As strict for the symptom. The expected failure required one particular fix. The row runs the same stack on real processes, and requires a settled round, exact bounds and the new primary. Unlike the old test, it is tagged `extended` and needs Redis |
+| The expected failure of `UnknownNodeTest`, now its pooler case and `SqlWriteConnectionTest` | As strict: the same input has exact bounds, and `failedLookupOnATransparentRouteCreditsTheFirstNode` asserts the old goal. That test stubs `hasTransparentRoute`, so none shows that MySQL's dialect returns false behind a real pooler |
