@@ -264,3 +264,16 @@ Another independent model read the tests that decfb7a6 replaced, and did not run
 |---|---|
 | `SentinelSiteTest`, now the async row of `SiteTrialTest` | As strict for the symptom. The expected failure required one particular fix. The row runs the same stack on real processes, and requires a settled round, exact bounds and the new primary. Unlike the old test, it is tagged `extended` and needs Redis |
 | The expected failure of `UnknownNodeTest`, now its pooler case and `SqlWriteConnectionTest` | As strict: the same input has exact bounds, and `failedLookupOnATransparentRouteCreditsTheFirstNode` asserts the old goal. That test stubs `hasTransparentRoute`, so none shows that MySQL's dialect returns false behind a real pooler |
+
+## Admission, the state's format and a cluster's lock
+
+A model that had written none of these changes read their diffs from e77c9385.
+
+| Test | Verdict |
+|---|---|
+| `CampaignSealTest`, the loss that a machine returns after the seal | As strict. The fault now begins before the ledger is lost, which the scenario's loss presupposes; no assertion changed |
+| `NightPlacementTest` | Weaker in one respect: it no longer asserts that the trials beyond one per machine wait. `AdmissionTest` covers waiting |
+| `BuiltinRoundsTest` | As strict. It damages the first block, which now follows a dictionary, with a valid and an invalid checksum |
+| `DiskModelTest` | Stricter. Every old input remains, and the state has its own, tighter bound |
+| `HostBlockingTest`, the refusal of slow links | Gone with the refusal. `HandshakeLimiterTest` covers the limit with a fake server; no test delays the links of a real one |
+| `ClusterOwnerTest` | Stricter. The expected failure of two waiting runs became an assertion |
