@@ -42,6 +42,7 @@ began from the earlier single-machine profile while this night ran, and was redi
 
 288 of the 300 trials finished. The others, and one control, used up their reruns in the first six minutes, so the answer was `not_yet` (1.08%).
 34,459 of 34,568 rounds were conclusive (99.68%), none with loss and none unresolved, and the calibration was exact (316 of 316).
+`verify` matched all 460 recordings in 146 s on the coordinator.
 
 ### Phases
 
