@@ -109,7 +109,12 @@ agent per machine and the default admission. This is a twelfth of the night, bec
 |---|---|---|
 | Attempts that became invalid at their start | 127, for 313 trials | 0, for 37 trials |
 | Attempts that a destroyed ledger machine made invalid | 17 of 20 | 0 of 21; the last replacement began 46 s after the first |
-| Inconclusive rounds | 51 of the first 2,880 | 0 of the first 1,324 |
+| Inconclusive rounds | 109 of 34,568 | 1 of 2,869 |
+| Disk of a full trial | A median of 9.5 GB | 7.8 to 9.0 GB |
+| CPU per write | A median of 22.2 µs | 21.0 to 23.8 µs |
+
+The run was ended after 62 minutes, when 13 trials had their verdicts and the others had finished all but 11 of their rounds. Disk and CPU are those of the 13, which
+lack the five faults with the longest outages. They show no gain in CPU on these machines.
 
 Pacing has a price: the last full trial began seven minutes after the first, because it also waited for a control's machine.
 
