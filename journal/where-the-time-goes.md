@@ -123,3 +123,12 @@ Pacing has a price: the last full trial began seven minutes after the first, bec
 The pace of the load is the limit, and the outages that the faults cause add 22 minutes to the slowest fault. A night without harness failures would take
 about 85 minutes, which was the longest load. Starting the two slow faults first, and on the fastest machines, is the only scheduling gain left. Faster code
 buys fewer machines instead of a shorter night. Disk decides that now: a trial stores [9 to 10 GB](state-size.md), so a machine with 25 GB holds two.
+
+## Four repeats on `045c8f67`
+
+Questions that one machine cannot answer: with the paced starts, the shared ledger JVMs and the faster `--resume` together, does a campaign of full-size
+trials run to its report through all five machine faults, with every planned round accounted for once? How long is its tail, and does `verify` pass on
+another machine?
+
+155 core-hours remained, and the whole night needs about 750. Five repeats of each fault would need all of them with no margin for a continuation, so this
+runs four: 48 full-size trials with the controls and the calibration, on 101 cores.
