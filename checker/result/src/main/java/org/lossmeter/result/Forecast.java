@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * far. No verdict or answer depends on it.
  *
  * @param rows one element for each of the profile's rows
- * @param nightCount further campaigns like those so far; null if a row has no conclusive round, or
- *     the profile has no failover
+ * @param campaignCount further campaigns like those so far; null if a row has no conclusive round,
+ *     or the profile has no failover
  */
-public record Forecast(List<Row> rows, @Nullable Long nightCount) {
+public record Forecast(List<Row> rows, @Nullable Long campaignCount) {
   /**
    * The need of one row.
    *

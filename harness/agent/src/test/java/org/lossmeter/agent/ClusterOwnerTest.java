@@ -169,16 +169,16 @@ class ClusterOwnerTest extends AgentFixture {
   @Test
   void deadCoordinatorsAttemptIsCleanedUpAndItsReservationExpires() throws IOException {
     List<Endpoint> reservedNodes = nodes.subList(0, 2);
-    ClusterReservations successor = new ClusterReservations();
+    ClusterReservations replacement = new ClusterReservations();
     assertThat(new ClusterReservations().tryReserve(reservedNodes)).isTrue();
-    assertThat(successor.tryReserve(reservedNodes)).isFalse();
+    assertThat(replacement.tryReserve(reservedNodes)).isFalse();
 
     await().atMost(Duration.ofMinutes(3)).until(() -> !Files.exists(getRunningMarker()));
 
     assertThat(hookLog).hasContent("fault\ncleanup");
     waitUntil(() -> reserveCluster(api));
-    waitUntil(() -> successor.tryReserve(reservedNodes));
-    successor.cancelReservations();
+    waitUntil(() -> replacement.tryReserve(reservedNodes));
+    replacement.cancelReservations();
   }
 
   @Test

@@ -191,7 +191,7 @@ class SupervisionTest extends AgentFixture {
   }
 
   @Test
-  void linkRuleIgnoresStoppedProcessAndReachesItsSuccessor() {
+  void linkRuleIgnoresStoppedProcessAndReachesItsReplacement() {
     startAttempt(LEDGER);
     awaitIncarnation(1);
     applyFault("stop", STOP);

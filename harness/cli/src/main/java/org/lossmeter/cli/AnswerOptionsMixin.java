@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /** The options with which {@code campaign} and {@code report} decide on a yes. */
 final class AnswerOptionsMixin {
-  /** A nightly job that runs nothing must not pass on an earlier night's answer. */
+  /** A nightly job that runs nothing must not pass on an earlier campaign's answer. */
   private static final Duration MAX_SEAL_AGE = Duration.ofHours(24);
 
   private static final Pattern PERCENTAGE = Pattern.compile("([0-9]*\\.?[0-9]+)%");

@@ -122,7 +122,7 @@ final class StatusCommand implements Callable<Integer> {
             .println("The status is at http://" + endpoint + "/.");
       }
       if (watch) {
-        new StatusWatch(source, format == Format.JSON).watchCampaign();
+        new StatusMonitor(source, format == Format.JSON).watchCampaign();
       }
     } catch (StatusSource.MissingEvidenceException e) {
       return VerifyCommand.reportProblems(directory, e.getProblems());

@@ -73,10 +73,10 @@ final class LoadPhase {
    * earlier round, or while a failure of the rounds is unpublished, because an abort would drop it.
    */
   List<UnplannedFault> listInterruptingFaults() {
-    if (publishingFailure || context.processWatch().hasSilentAgent()) {
+    if (publishingFailure || context.processMonitor().hasSilentAgent()) {
       return List.of();
     }
-    return context.processWatch().listFaults().stream()
+    return context.processMonitor().listFaults().stream()
         .filter(
             fault ->
                 running && !rounds.hadMissedFailover(Objects.requireNonNull(fault.startMillis())))
@@ -109,7 +109,7 @@ final class LoadPhase {
             context.clock().markLateStart();
           }
           context.monitor().startPolling(setup.statuses(), takeover, loadStart.hasWorkerPosition());
-          context.processWatch().startRecording();
+          context.processMonitor().startRecording();
           context.events().startSamplingClocks();
         };
     context.serverChanges().setBaseline(setup.servers());
@@ -153,7 +153,7 @@ final class LoadPhase {
               context
                   .timers()
                   .superviseTask(
-                      context.processWatch().requestReport().thenAccept(processListener));
+                      context.processMonitor().requestReport().thenAccept(processListener));
               return report;
             })
         .thenCompose(this::decideLoadEnd);
@@ -184,7 +184,8 @@ final class LoadPhase {
 
   /**
    * Leaves a failure that ended the rounds with the agents, where it outlasts the ledger. A
-   * successor also publishes any other end, because it has observed more than its predecessor did.
+   * replacement controller also publishes any other end, because it has observed more than its
+   * predecessor did.
    */
   private CompletableFuture<Report> publishEnd(Report report) {
     if (report.end().failure() != null) {
@@ -198,13 +199,13 @@ final class LoadPhase {
   private CompletableFuture<?> publishFailure(Report report) {
     publishingFailure = true;
     return context
-        .processWatch()
+        .processMonitor()
         .awaitRepliesOrLosses()
         // An agent that has just resumed holds the record of the pause that explains the failure.
         .thenCompose(unused -> context.events().readAllEvents())
         .thenCompose(unused -> rounds.publishEnd(report.end()))
         .thenRun(() -> publishingFailure = false)
-        .thenRun(() -> processListener.accept(context.processWatch().getReport()));
+        .thenRun(() -> processListener.accept(context.processMonitor().getReport()));
   }
 
   private CompletableFuture<Void> awaitLoadEnd() {
@@ -236,7 +237,10 @@ final class LoadPhase {
                     || clock.getMillis() >= deadlineMillis);
   }
 
-  /** The workers' counters end with their processes, so a successor reads them from the ledger. */
+  /**
+   * The workers' counters end with their processes, so a replacement controller reads them from the
+   * ledger.
+   */
   private CompletableFuture<LoadObservation> drainLoad(Report report) {
     return context
         .log()

@@ -22,11 +22,11 @@ final class MetricsRecorder {
     this.phaseStartNanos = context.timers().getNanos();
   }
 
-  /** Does not wait for the agents, because a lost one must not delay a successor. */
+  /** Does not wait for the agents, because a lost one must not delay a replacement controller. */
   void markLoadStart() {
     endPhase("setup");
     context
-        .processWatch()
+        .processMonitor()
         .requestReport()
         .thenAccept(report -> processesAtLoadStart = report.processes());
   }
@@ -34,7 +34,7 @@ final class MetricsRecorder {
   CompletableFuture<Void> markLoadEnd() {
     endPhase("load");
     return context
-        .processWatch()
+        .processMonitor()
         .requestReport()
         .thenAccept(
             report ->

@@ -105,11 +105,11 @@ final class RecordingPhase {
         Objects.requireNonNullElseGet(round.effectsEndMillis(), context.clock()::getMillis)
             + deadline.toMillis();
     return context
-        .processWatch()
+        .processMonitor()
         .awaitRepliesOrLosses()
         .thenCompose(
             unused ->
-                context.processWatch().hasOnlyPausedBetween(first.startMillis(), dueMillis)
+                context.processMonitor().hasOnlyPausedBetween(first.startMillis(), dueMillis)
                     ? context
                         .monitor()
                         .waitUntil(deadline, () -> context.monitor().listPrimaries().size() == 1)
@@ -126,7 +126,7 @@ final class RecordingPhase {
     FinalReadCopies copies = new FinalReadCopies(context, ports.recording());
     CompletableFuture<Map<SegmentId, List<AgentPort>>> earlierCopies = copies.listEarlierCopies();
     return CompletableFuture.allOf(
-            context.processWatch().awaitRepliesOrLosses(), events, earlierCopies)
+            context.processMonitor().awaitRepliesOrLosses(), events, earlierCopies)
         .thenCompose(
             unused ->
                 ports

@@ -5,12 +5,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.agents.EventCollector;
-import org.lossmeter.controller.agents.ProcessWatch;
+import org.lossmeter.controller.agents.ProcessMonitor;
 import org.lossmeter.controller.agents.ProgressReporter;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.RoleMonitor;
-import org.lossmeter.controller.cluster.ServerChangeWatch;
+import org.lossmeter.controller.cluster.ServerChangeMonitor;
 import org.lossmeter.controller.load.WorkerGroup;
 import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.port.ClusterPort;
@@ -26,12 +26,12 @@ public record TrialContext(
     LoadClock clock,
     ControllerLog log,
     AgentGroup agents,
-    ProcessWatch processWatch,
+    ProcessMonitor processMonitor,
     EventCollector events,
     WorkerGroup workers,
     ClusterPort cluster,
     RoleMonitor monitor,
-    ServerChangeWatch serverChanges,
+    ServerChangeMonitor serverChanges,
     ProgressReporter progress) {
 
   static TrialContext create(
@@ -47,12 +47,12 @@ public record TrialContext(
         clock,
         log,
         agents,
-        new ProcessWatch(plan, agents, timers, clock, log),
+        new ProcessMonitor(plan, agents, timers, clock, log),
         new EventCollector(agents, timers, clock, log),
         workers,
         ports.cluster(),
         new RoleMonitor(plan, ports.cluster(), timers, clock, log),
-        new ServerChangeWatch(ports.cluster(), timers, log),
+        new ServerChangeMonitor(ports.cluster(), timers, log),
         new ProgressReporter(
             ports.progress(), () -> workers.getHistory().createSample(clock.getMillis())));
   }

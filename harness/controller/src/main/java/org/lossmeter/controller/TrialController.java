@@ -59,12 +59,12 @@ public final class TrialController {
 
   /**
    * Returns the last progress, in phase {@link Phase#DONE} or {@link Phase#ABORTED}. Fails with a
-   * {@link SupersededException} once a successor owns the attempt.
+   * {@link SupersededException} once a replacement controller owns the attempt.
    */
   public CompletableFuture<AttemptProgress> runAttempt() {
     Timers timers = context.timers();
     timers.superviseTask(ports.ledger().awaitMajorityLoss().thenAccept(this::reportMajorityLoss));
-    context.processWatch().startPolling(this::checkProcesses);
+    context.processMonitor().startPolling(this::checkProcesses);
     timers.superviseTask(
         readPublishedMillis().thenCompose(this::runPhases).thenRun(() -> outcome.complete(null)));
     return outcome
@@ -83,7 +83,7 @@ public final class TrialController {
 
   /** Applies the replacement of a ledger node. Call it only after {@link #runAttempt}. */
   public void updatePlan(AttemptPlan plan) {
-    context.processWatch().updatePlan(plan);
+    context.processMonitor().updatePlan(plan);
   }
 
   /** The finished rounds keep their verdicts only if the ledger has never lost its majority. */
@@ -118,7 +118,7 @@ public final class TrialController {
           .timers()
           .superviseTask(
               context
-                  .processWatch()
+                  .processMonitor()
                   .confirmMajorityLoss(processes)
                   .thenAccept(loss -> loss.ifPresent(this::reportMajorityLoss)));
     }
@@ -133,7 +133,7 @@ public final class TrialController {
   private HarnessFailureRules createFailureRules() {
     return HarnessFailureRules.ofRunningAttempt(
         topology,
-        context.processWatch().listFaults(),
+        context.processMonitor().listFaults(),
         loadPhase == null ? List.of() : loadPhase.listFinishedRounds(),
         context.plan().settings().mayFailMachines());
   }
@@ -202,7 +202,7 @@ public final class TrialController {
     return isBeforeFault()
         ? CompletableFuture.completedFuture(error)
         : context
-            .processWatch()
+            .processMonitor()
             .awaitRepliesOrLosses()
             .thenApply(unused -> createFailureRules().attributeError(error));
   }

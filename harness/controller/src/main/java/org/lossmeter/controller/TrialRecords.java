@@ -38,7 +38,7 @@ public record TrialRecords(TrialContext context, List<ServerObservation> servers
         .unplannedFaults(
             Stream.concat(
                     rounds.stream().flatMap(round -> round.unplannedFaults().stream()),
-                    context.processWatch().listFaults().stream())
+                    context.processMonitor().listFaults().stream())
                 .toList())
         .servers(servers)
         .finalServers(context.serverChanges().mergeChanges(List.of()))

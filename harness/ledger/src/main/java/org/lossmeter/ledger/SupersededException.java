@@ -4,7 +4,7 @@ package org.lossmeter.ledger;
 public final class SupersededException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  public SupersededException(long controllerId, long successorId) {
-    super("Controller " + controllerId + " was superseded by controller " + successorId);
+  public SupersededException(long controllerId, long replacementId) {
+    super("Controller " + controllerId + " was superseded by controller " + replacementId);
   }
 }

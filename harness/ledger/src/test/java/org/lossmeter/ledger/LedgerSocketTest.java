@@ -143,7 +143,7 @@ class LedgerSocketTest {
   }
 
   @Test
-  void givesASuccessorTheSameSealAndDecisions() throws IOException {
+  void givesAReplacementTheSameSealAndDecisions() throws IOException {
     startCluster(3, 1, 2, 3);
     awaitResult(cluster.openWriter("stream").appendEntries(3, Limits.MAX_VALUE_BYTES));
     LedgerSession first = cluster.openSession();

@@ -64,7 +64,7 @@ public record ProfileAnswer(
         profile.variant(),
         answer,
         view.getAssessment().obstacles(),
-        view.countNightsNeeded(),
+        view.countCampaignsNeeded(),
         forecast == null || answer == Answer.YES ? null : forecast.sumRows().trialCount(),
         view.explainAnswer(),
         AnswerCard.of(view, changes),

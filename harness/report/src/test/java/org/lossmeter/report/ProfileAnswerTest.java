@@ -212,7 +212,7 @@ class ProfileAnswerTest {
   }
 
   @Test
-  void chargesUncountedFaultToEveryVariantThatMayHaveRunIt() throws IOException {
+  void attributesUncountedFaultToEveryVariantThatMayHaveRunIt() throws IOException {
     campaign.addAttempts(CLEAN).setServer("2.0", "on");
     campaign.planTrial("safe", ZERO_LOSS).addAttempts(SyntheticAttempt.TIMED_OUT, CLEAN);
 

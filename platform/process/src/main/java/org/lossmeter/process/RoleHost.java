@@ -57,7 +57,8 @@ public final class RoleHost {
     System.setErr(log);
     System.setOut(log);
     multiplexer.dispatchUntilEnd(
-        System.in, channel -> new Thread(() -> serveChannel(channel, factory), "lease").start());
+        System.in,
+        channel -> new Thread(() -> serveChannel(channel, factory), "agent-channel").start());
     Runtime.getRuntime().halt(0);
   }
 

@@ -14,8 +14,9 @@ import org.lossmeter.settings.TrialSettings;
  * agent's side.
  *
  * <p>Standard input and output carry control lines, and logs go to standard error. Standard input
- * is also the lease: the process halts when it closes, so it cannot outlive its agent. It halts on
- * any uncaught exception too, because a restart is safer than running without one thread.
+ * also shows that the agent lives: the process halts when it closes, so it cannot outlive its
+ * agent. It halts on any uncaught exception too, because a restart is safer than running without
+ * one thread.
  */
 public final class RoleProcess {
   private RoleProcess() {}
@@ -49,17 +50,17 @@ public final class RoleProcess {
         new ControlServer(System.in, controlOutput, context.getLinkTable(), context::updatePlan);
     // A restarted process must obey the active link rules from its first connection on.
     control.serveBufferedRequests();
-    Thread leaseThread =
+    Thread channelThread =
         new Thread(
             () -> {
               control.serveUntilEndOfInput();
               Runtime.getRuntime().halt(0);
             },
-            "lease");
-    leaseThread.start();
+            "agent-channel");
+    channelThread.start();
     main.start(context);
     control.reportReady();
-    leaseThread.join();
+    channelThread.join();
   }
 
   static ProcessConfiguration readConfiguration(Path file) throws IOException {

@@ -9,8 +9,8 @@ import org.lossmeter.adapters.sql.SqlSession;
 
 /**
  * Decides whether the handshakes that a paused node leaves unanswered could get lossmeter's host
- * blocked. They end with a reset, which the server charges to no host, but a TCP proxy turns that
- * into an orderly close.
+ * blocked. They end with a reset, which the server counts against no host, but a TCP proxy turns
+ * that into an orderly close.
  *
  * @param peer the client's {@code host:port}, as the server sees it
  */

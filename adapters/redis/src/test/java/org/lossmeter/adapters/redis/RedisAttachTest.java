@@ -131,7 +131,7 @@ class RedisAttachTest {
   }
 
   @Test
-  void shouldChargeTheKeysOfWritesBeyondThePlan() throws IOException {
+  void shouldCountTheKeysOfWritesBeyondThePlan() throws IOException {
     connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.configSet("maxmemory", "20mb"));
     String[] load =
         Stream.concat(Stream.of(SMALL_LOAD), Stream.of("load.keys=10000000"))

@@ -123,8 +123,8 @@ public final class AttemptRules {
   /** Includes the round in which an invalid attempt ended, unless the harness stopped it. */
   static int countUnresolvedRounds(AttemptSummary attempt) {
     AttemptEvidence evidence = attempt.evidence();
-    boolean unexcused = isUncountedFault(attempt) && !evidence.stoppedByHarness();
-    return evidence.rounds().unresolved() + (unexcused ? 1 : 0);
+    boolean nonExempt = isUncountedFault(attempt) && !evidence.stoppedByHarness();
+    return evidence.rounds().unresolved() + (nonExempt ? 1 : 0);
   }
 
   /** Returns whether a fault may have been injected and its loss was never counted. */

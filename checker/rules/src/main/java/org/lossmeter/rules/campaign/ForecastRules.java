@@ -28,10 +28,10 @@ record ForecastRules(
         .min(
             Comparator.comparingLong(
                     (Integer index) ->
-                        countNights(rows.get(index), forecastFailovers(rows.get(index))))
+                        countCampaigns(rows.get(index), forecastFailovers(rows.get(index))))
                 .thenComparingLong(index -> forecastFailovers(rows.get(index)).roundCount()))
         .ifPresent(index -> needs.set(index, forecastFailovers(rows.get(index))));
-    return new Forecast(List.copyOf(needs), countNights(needs));
+    return new Forecast(List.copyOf(needs), countCampaigns(needs));
   }
 
   private RoundSample sampleRounds(CampaignRow row) {
@@ -61,20 +61,20 @@ record ForecastRules(
         roundCount * totals.recoveries() / Math.max(1, totals.countConclusive()));
   }
 
-  private @Nullable Long countNights(List<Forecast.Row> needs) {
+  private @Nullable Long countCampaigns(List<Forecast.Row> needs) {
     List<CampaignRow> rows = profile.rows();
     if (profile.totals().failovers() == 0
         || rows.stream().anyMatch(row -> row.totals().countConclusive() == 0)) {
       return null;
     }
     return IntStream.range(0, rows.size())
-        .mapToLong(index -> countNights(rows.get(index), needs.get(index)))
+        .mapToLong(index -> countCampaigns(rows.get(index), needs.get(index)))
         .max()
         .orElseThrow();
   }
 
-  /** A later night is expected to skip as many trials as those that have ended. */
-  private long countNights(CampaignRow row, Forecast.Row need) {
+  /** A later campaign is expected to skip as many trials as those that have ended. */
+  private long countCampaigns(CampaignRow row, Forecast.Row need) {
     List<TrialSummary> trials = profile.listTrials(row);
     int startedCount = Lists.countMatches(trials, trial -> !trial.attempts().isEmpty());
     int expectedCount =

@@ -214,8 +214,8 @@ public final class SampleRules {
   }
 
   /**
-   * The ledger shows a worker's death: each of its clients has a successor, whose ID is higher by a
-   * multiple of {@code load.clients}.
+   * The ledger shows a worker's death: each of its clients has a replacement, whose ID is higher by
+   * a multiple of {@code load.clients}.
    */
   private static boolean hasReplacedEveryUncoveredClient(TrialResult result) {
     int slotCount = ClientSlots.of(Objects.requireNonNull(result.trial()).settings()).countSlots();

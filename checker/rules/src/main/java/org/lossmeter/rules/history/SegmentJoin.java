@@ -62,7 +62,7 @@ final class SegmentJoin {
     selectUntil(endMillis, segment.events(), event -> event.readNumber(Event.MILLIS, 0)).stream()
         .filter(event -> !event.kind().equals(EventKinds.AGENT_PAUSED))
         .forEachOrdered(events::add);
-    // A successor may not get an agent's pause that outlasted a round's read.
+    // A replacement controller may not get an agent's pause that outlasted a round's read.
     addNewEvents(
         segment.events().stream().filter(event -> event.kind().equals(EventKinds.AGENT_PAUSED)));
     if (round.read() == null) {

@@ -70,7 +70,7 @@ public record AdmissionRule(RoundLoad round) {
 
   /**
    * Returns the unexplained length of {@code gap} if that exceeds the limit, and otherwise 0. A
-   * planned delay excuses no silence of a worker whose own delay is shorter.
+   * planned delay explains no silence of a worker whose own delay is shorter.
    */
   private long measureExcess(RangeSet gap, RangeSet explained, PrimaryLoad primary) {
     RangeSet unexplained = gap.subtract(explained);

@@ -13,8 +13,8 @@ import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /**
- * Charges the failure that ended the rounds to the last of them, unless a recorded event explains
- * it. A successful final read does not.
+ * Attributes the failure that ended the rounds to the last of them, unless a recorded event
+ * explains it. A successful final read does not.
  */
 public record EarlyEndRules(
     Observations observed, HarnessFailureRules harness, RoundsFailure failure) {

@@ -21,7 +21,7 @@ import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 
 /**
- * Decides which failures of machines end an attempt, and which excuse it, so that its rerun
+ * Decides which failures of machines end an attempt, and which exempt it, so that its rerun
  * replaces it. A slow agent is no such failure, and neither is the loss of a ledger minority.
  *
  * @param faults the failures that no external step can have caused
@@ -93,9 +93,7 @@ public record HarnessFailureRules(
     return silence.compareTo(AGENT_LEASE) >= 0;
   }
 
-  /**
-   * Returns why no further round can be conclusive, if that is so. A controller has a successor.
-   */
+  /** Returns why no further round can be conclusive, if that is so. A controller is replaced. */
   public Optional<Invalidity> findFatalFailure() {
     return streamFailures(ProcessKind.LEDGER, ProcessKind.CONTROLLER)
         .findFirst()
@@ -190,7 +188,7 @@ public record HarnessFailureRules(
 
   /**
    * Returns whether the cluster had used up {@code failover.deadline} for {@code round} by {@code
-   * millis}, and had no single primary. No later failure of the harness excuses that.
+   * millis}, and had no single primary. No later failure of the harness explains that.
    */
   public static boolean hadMissedFailover(
       RoleHistory history, RoundObservation round, long deadlineMillis, long millis) {

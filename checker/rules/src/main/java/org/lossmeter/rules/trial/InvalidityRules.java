@@ -14,7 +14,7 @@ public final class InvalidityRules {
 
   private InvalidityRules() {}
 
-  /** An error alone excuses nothing, because a loss may have caused it. */
+  /** An error alone exempts no round, because a loss may have caused it. */
   public static Invalidity describeHarnessError(String detail) {
     return new Invalidity(Reason.HARNESS_FAILED, detail);
   }

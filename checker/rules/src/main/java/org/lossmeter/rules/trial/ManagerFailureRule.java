@@ -19,10 +19,7 @@ import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
-/**
- * Keeps a failure of the built-in manager's own commands from being charged or credited to the
- * database.
- */
+/** Keeps a failure of the built-in manager's own commands from being attributed to the database. */
 final class ManagerFailureRule {
   private static final Set<String> KINDS =
       Set.of(EventKinds.PROMOTION, EventKinds.PROCESS_EXIT, EventKinds.COMMAND_FAILED);

@@ -239,7 +239,9 @@ final class PrimaryLoad {
         .map(gap -> createInterval(gap.startMillis(), gap.endMillis() + RECOVERY_MILLIS));
   }
 
-  /** An election excuses nothing before the round's fault, whose time a hook leaves unknown. */
+  /**
+   * An election explains no missing ack before the round's fault, whose time a hook leaves unknown.
+   */
   private RangeSet findReroutingTimes(StepObservation judged) {
     long electionMillis =
         streamRoles()

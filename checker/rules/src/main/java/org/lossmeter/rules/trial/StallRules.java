@@ -44,7 +44,7 @@ record StallRules(RoundObservation round, List<RoleObservation> roles, List<Even
         reasons.listReasons(), List.of(Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY))) {
       explanations.add(findStallDuringFault());
     }
-    // The one reason excuses all of them, so each needs its own stall.
+    // The one reason exempts all of them, so each needs its own stall.
     if (explanations.stream().allMatch(Optional::isPresent)) {
       explanations.forEach(
           stall -> reasons.add(ReasonDetail.HARNESS_STALLED, stall.orElseThrow().description()));

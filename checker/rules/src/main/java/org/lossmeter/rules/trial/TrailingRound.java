@@ -42,7 +42,7 @@ final class TrailingRound {
                         && fault.overlaps(afterMillis, Long.MAX_VALUE));
   }
 
-  /** {@link EarlyEndRules} charges replication that stays down to the last finished round. */
+  /** {@link EarlyEndRules} attributes replication that stays down to the last finished round. */
   private static boolean mayAffectWrites(Observations observed, UnplannedFault fault) {
     return fault.kind() != UnplannedFault.Kind.REPLICATION_DOWN
         && !observed.topology().hasKind(fault.process(), ProcessKind.LEDGER);

@@ -37,7 +37,7 @@ class DelayedWorkerTest {
     "worker-1, UNANSWERED, false, true",
     "worker-1, UNANSWERED, true, true"
   })
-  void delayExcusesOnlyTheWorkersOnItsLinks(
+  void delayExemptsOnlyTheWorkersOnItsLinks(
       String delayedWorkers, State secondState, boolean secondIsAdmitted, boolean expectedIdle) {
     StepObservation delay =
         createStep(

@@ -92,7 +92,7 @@ class EarlyEndRulesTest {
 
   @ParameterizedTest
   @CsvSource({"8000, HARNESS_FAILED", "9000, FINAL_READ_FAILED"})
-  void laterMachineFailureExcusesNoFinalRead(long startMillis, Reason expected) {
+  void laterMachineFailureExplainsNoFinalRead(long startMillis, Reason expected) {
     builder.roundsFailure = new RoundsFailure(Kind.READ, 5_200, 9_000);
     builder.unplannedFaults.add(
         new UnplannedFault(UnplannedFault.Kind.AGENT_LOST, "database-2", "", startMillis, 9_500L));

@@ -59,19 +59,19 @@ class HarnessFailureRulesTest {
     "failover-manager,true,true"
   })
   void consequencesDependOnWhatTheMachineHosted(
-      String process, boolean endsAttempt, boolean excusesError) {
+      String process, boolean endsAttempt, boolean explainsError) {
     HarnessFailureRules rules = createRules(Kind.AGENT_LOST, false, process);
     Recording recording = createRecording(Kind.AGENT_LOST, process, 3_500);
 
     assertThat(rules.findFatalFailure().isPresent()).isEqualTo(endsAttempt);
-    assertThat(rules.attributeError(ERROR).cause() != null).isEqualTo(excusesError);
+    assertThat(rules.attributeError(ERROR).cause() != null).isEqualTo(explainsError);
     assertThat(attributeFailure(recording, InvalidityRules.describeFailedRead("")).cause() != null)
-        .isEqualTo(excusesError);
-    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(excusesError);
+        .isEqualTo(explainsError);
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(explainsError);
   }
 
   @Test
-  void onlyAMajorityOfLedgerMachinesExcusesAnError() {
+  void onlyAMajorityOfLedgerMachinesExplainsAnError() {
     assertThat(createRules(Kind.DISK_FULL, false, "ledger-1", "ledger-1").attributeError(ERROR))
         .isEqualTo(ERROR);
     assertThat(
@@ -105,8 +105,8 @@ class HarnessFailureRulesTest {
   /** The effects end at 3 s, and the deadline is 30 s. */
   @ParameterizedTest
   @CsvSource({"32999,false,true", "33000,false,false", "33000,true,true"})
-  void failureAfterAMissedFailoverExcusesNothing(
-      long millis, boolean hadPrimary, boolean expectedExcused) {
+  void failureAfterAMissedFailoverExemptsNothing(
+      long millis, boolean hadPrimary, boolean expectedExempt) {
     Recording recording =
         MachineFaults.editTrial(
             createRecording(Kind.AGENT_LOST, "database-2", millis),
@@ -116,7 +116,7 @@ class HarnessFailureRulesTest {
               }
             });
 
-    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExempt);
   }
 
   /** The machines pause from 10 s to 40 s, and one fails just before the next reply. */
@@ -140,7 +140,7 @@ class HarnessFailureRulesTest {
 
   @ParameterizedTest
   @CsvSource({"1,false", "2,true"})
-  void ledgerNodesFormAFailedMajorityOnlyInOneRound(int firstFaultRound, boolean expectedExcused) {
+  void ledgerNodesFormAFailedMajorityOnlyInOneRound(int firstFaultRound, boolean expectedExempt) {
     Recording recording = new RoundsBuilder(3, 1).addCleanRounds(3).build(ReadRows.empty());
     Observations observed = recording.trial().observations();
     Recording first =
@@ -154,20 +154,20 @@ class HarnessFailureRulesTest {
             first, Kind.AGENT_RESTARTED, "ledger-2", observed.getRound(2).findEndMillis());
 
     assertThat(HarnessFailureRules.of(both.trial()).attributeError(ERROR).cause() != null)
-        .isEqualTo(expectedExcused);
+        .isEqualTo(expectedExempt);
   }
 
   @ParameterizedTest
   @CsvSource({"1,false", "2,true"})
-  void failureThatTheAttemptOutlastedExcusesNothing(int previousRound, boolean expectedExcused) {
+  void failureThatTheAttemptOutlastedExemptsNothing(int previousRound, boolean expectedExempt) {
     Recording recording = new RoundsBuilder(3, 1).addCleanRounds(3).build(ReadRows.empty());
     long millis = recording.trial().observations().getRound(previousRound).findEndMillis();
     Recording restarted =
         MachineFaults.addFault(recording, Kind.AGENT_RESTARTED, "controller", millis);
 
-    assertThat(attributeFailure(restarted, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+    assertThat(attributeFailure(restarted, NO_PRIMARY).cause() != null).isEqualTo(expectedExempt);
     assertThat(HarnessFailureRules.of(restarted.trial()).attributeError(ERROR).cause() != null)
-        .isEqualTo(expectedExcused);
+        .isEqualTo(expectedExempt);
   }
 
   /** An external step hits database-1 at 3 s. */
@@ -180,7 +180,7 @@ class HarnessFailureRulesTest {
     "failover-manager,3500,staging,true"
   })
   void machineThatAnExternalStepHitIsNoEvidence(
-      String process, long millis, String attachedCluster, boolean expectedExcused) {
+      String process, long millis, String attachedCluster, boolean expectedExempt) {
     Recording recording =
         MachineFaults.editTrial(
             createRecording(Kind.AGENT_LOST, process, millis),
@@ -193,7 +193,7 @@ class HarnessFailureRulesTest {
               trial.withObject("/settings/database").put("cluster", attachedCluster);
             });
 
-    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExcused);
+    assertThat(attributeFailure(recording, NO_PRIMARY).cause() != null).isEqualTo(expectedExempt);
   }
 
   @Test
@@ -216,7 +216,7 @@ class HarnessFailureRulesTest {
   }
 
   @Test
-  void failedStepExcusesAMissingPrimaryButNoFailedRead() {
+  void failedStepExplainsAMissingPrimaryButNoFailedRead() {
     Recording recording = createFailedStep();
 
     assertThat(attributeFailure(recording, NO_PRIMARY).cause()).isEqualTo(Cause.STEP_FAILED);
@@ -225,7 +225,7 @@ class HarnessFailureRulesTest {
   }
 
   @Test
-  void stalledStepExcusesAMissingPrimaryOnlyIfItWasToPromoteOne() {
+  void stalledStepExplainsAMissingPrimaryOnlyIfItWasToPromoteOne() {
     assertThat(attributeFailure(createStalledStep("promote"), NO_PRIMARY).cause())
         .isEqualTo(Cause.STEP_FAILED);
     assertThat(attributeFailure(createStalledStep("signal"), NO_PRIMARY).cause()).isNull();

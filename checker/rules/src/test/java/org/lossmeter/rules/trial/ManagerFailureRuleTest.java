@@ -25,7 +25,7 @@ class ManagerFailureRuleTest {
     "NO_PRIMARY, command_failed:2 command_failed:2 promotion:3, NO_PRIMARY",
     "MULTIPLE_PRIMARIES, command_failed:2 command_failed:2, MULTIPLE_PRIMARIES"
   })
-  void onlyRepeatedFailuresOnALiveNodeAreChargedToTheHarness(
+  void onlyRepeatedFailuresOnALiveNodeAreAttributedToTheHarness(
       Reason reason, String history, Reason expectedReason) {
     // Agents deliver events out of order, so the list is reversed.
     List<Event> events = new ArrayList<>();

@@ -76,7 +76,9 @@ class TermlessReelectionTest {
     assertThat(reconcileTrial().lossBounds()).isEqualTo(new LossBounds(3, expectedUpper));
   }
 
-  /** The controller reaches both primaries throughout, so {@link #FIRST} begins no tenure. */
+  /**
+   * The controller reaches both primaries throughout, so {@link #FIRST} begins no primary interval.
+   */
   @ParameterizedTest
   @CsvSource({"database-2, 23", "database-3, 3"})
   void partitionOfTheSuccessorAllowsAnElection(String target, long expectedUpper) {

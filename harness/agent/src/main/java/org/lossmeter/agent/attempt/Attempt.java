@@ -132,7 +132,7 @@ public final class Attempt {
       }
       if (plan.controllerGeneration() > current.controllerGeneration()) {
         if (hasLocalController(current)) {
-          // The successor decides how the attempt ends.
+          // The replacement controller decides how the attempt ends.
           abort = null;
           Files.deleteIfExists(resolveMarker(ABORT_FILE_NAME));
         }

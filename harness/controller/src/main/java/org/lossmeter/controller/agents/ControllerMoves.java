@@ -29,10 +29,10 @@ final class ControllerMoves {
    * One move of the controller.
    *
    * @param before the last saved sample of the controller's process
-   * @param endMillis when the successor began to observe
+   * @param endMillis when the replacement controller began to observe
    * @param agentLost null until the former agent has replied or is lost
    */
-  record Move(ProcessWatch.Sample before, long endMillis, @Nullable Boolean agentLost) {
+  record Move(ProcessMonitor.Sample before, long endMillis, @Nullable Boolean agentLost) {
     boolean showsRestart(AttemptStatus reply) {
       long knownCount = before.getCount(UnplannedFault.Kind.AGENT_RESTARTED);
       return reply.processes().stream()
@@ -62,7 +62,7 @@ final class ControllerMoves {
   /**
    * The moves that {@code savedMoves} lacks lie between {@code lastSample} and {@code nowMillis}.
    */
-  void startPolling(List<Move> savedMoves, ProcessWatch.Sample lastSample, long nowMillis) {
+  void startPolling(List<Move> savedMoves, ProcessMonitor.Sample lastSample, long nowMillis) {
     Move unsaved = new Move(lastSample, Math.max(lastSample.millis() + 1, nowMillis), null);
     for (int index = 0; index < formerAgents.size(); index++) {
       moves.add(index < savedMoves.size() ? savedMoves.get(index) : unsaved);

@@ -96,7 +96,7 @@ public final class PrimaryRead<T> {
     List<String> candidates = createSuccessorRules().listCandidates();
     if (!polledNodes.containsAll(candidates)) {
       return context
-          .processWatch()
+          .processMonitor()
           .pollProcesses(candidates)
           .thenCompose(unused -> pollSuccessorsAndRead(candidates));
     }
@@ -126,7 +126,7 @@ public final class PrimaryRead<T> {
   }
 
   private List<String> listUnreachableSuccessors() {
-    return createSuccessorRules().listNodes(context.processWatch().listFaults());
+    return createSuccessorRules().listNodes(context.processMonitor().listFaults());
   }
 
   private UnreachableSuccessors createSuccessorRules() {

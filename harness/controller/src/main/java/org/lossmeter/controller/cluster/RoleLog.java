@@ -73,7 +73,9 @@ final class RoleLog {
     return savedCount < observations.size() && lastDecision.isDone();
   }
 
-  /** Batches are decided one after the other, so a successor recovers a prefix of them. */
+  /**
+   * Batches are decided one after the other, so a replacement controller recovers a prefix of them.
+   */
   CompletableFuture<?> saveBatch(long untilMillis) {
     Batch batch =
         new Batch(List.copyOf(observations.subList(savedCount, observations.size())), untilMillis);

@@ -37,7 +37,9 @@ public final class RoleMonitor {
   /** A longer interval between two of this monitor's tasks means that its process was stopped. */
   private static final long GAP_MILLIS = 1_000;
 
-  /** A long wait tells a successor this often that the roles are still being observed. */
+  /**
+   * A long wait tells a replacement controller this often that the roles are still being observed.
+   */
   private static final long SAVE_INTERVAL_MILLIS = 5_000;
 
   private final ClusterPort cluster;

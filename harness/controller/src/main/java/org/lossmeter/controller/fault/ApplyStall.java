@@ -9,7 +9,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.observation.StepEffect;
 
-/** Stalls one database node's applier and watches for the backlog that proves the stall. */
+/** Stalls one database node's applier and polls for the backlog that proves the stall. */
 final class ApplyStall {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
@@ -20,7 +20,7 @@ final class ApplyStall {
   private final List<ApplyStall> activeStalls;
   private @Nullable NodeStatus previousStatus;
   private boolean backlogObserved;
-  private boolean watching;
+  private boolean monitoring;
   private boolean resumed;
 
   /**
@@ -38,7 +38,7 @@ final class ApplyStall {
     return setStalled(true)
         .thenRun(
             () -> {
-              watching = true;
+              monitoring = true;
               context
                   .timers()
                   .superviseTask(context.timers().repeatUntil(POLL_INTERVAL, this::checkBacklog));
@@ -49,7 +49,7 @@ final class ApplyStall {
    * Fails if a reachable node does not confirm it. The stall of a dead node ended with its process.
    */
   CompletableFuture<Void> endStall() {
-    watching = false;
+    monitoring = false;
     activeStalls.remove(this);
     if (resumed || activeStalls.stream().anyMatch(other -> other.node.equals(node))) {
       return Futures.createCompleted();
@@ -76,20 +76,20 @@ final class ApplyStall {
         .awaitReply(context.cluster().setApplyStalled(node, stalled), REPLY_TIMEOUT);
   }
 
-  /** Returns whether the watch is over. */
+  /** Returns whether monitoring has ended. */
   private CompletableFuture<Boolean> checkBacklog() {
     return context
         .timers()
         .awaitReply(context.cluster().getStatus(node), REPLY_TIMEOUT)
         .handle(
             (status, failure) -> {
-              if (watching && status != null && previousStatus != null) {
+              if (monitoring && status != null && previousStatus != null) {
                 backlogObserved =
                     status.applied().equals(previousStatus.applied())
                         && status.received().compareTo(status.applied()) > 0;
               }
               previousStatus = status;
-              return backlogObserved || !watching;
+              return backlogObserved || !monitoring;
             });
   }
 }

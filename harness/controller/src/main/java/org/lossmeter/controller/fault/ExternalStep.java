@@ -91,7 +91,7 @@ final class ExternalStep {
    */
   private CompletableFuture<Map<String, ProcessState>> observeProcesses() {
     return context
-        .processWatch()
+        .processMonitor()
         .pollProcesses(targets)
         .thenApply(
             statuses ->

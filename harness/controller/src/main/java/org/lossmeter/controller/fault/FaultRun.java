@@ -43,8 +43,8 @@ public final class FaultRun {
   private final StepWrapper wrapper;
   private BiConsumer<FaultStep, CompletableFuture<?>> injectionListener =
       (step, confirmation) -> {};
-  private final ReactionWatch reaction;
-  private final TriggerWatch triggers;
+  private final ReactionMonitor reaction;
+  private final TriggerMonitor triggers;
   private final TargetBinding binding;
   private final StepDelays delays;
   private @Nullable StepRun lastInjection;
@@ -67,8 +67,8 @@ public final class FaultRun {
     this.idPrefix = idPrefix;
     this.wrapper = wrapper;
     this.delays = new StepDelays(context);
-    this.reaction = new ReactionWatch(context);
-    this.triggers = new TriggerWatch(context, primary);
+    this.reaction = new ReactionMonitor(context);
+    this.triggers = new TriggerMonitor(context, primary);
     this.binding = new TargetBinding(context.plan().settings(), primary, draw.targetSeed());
     StepOperations.FaultState state =
         new StepOperations.FaultState(
@@ -223,8 +223,8 @@ public final class FaultRun {
                 step ->
                     step.getBoundStep().targets().stream()
                         .filter(context.monitor().getHistory().listNodes()::contains)
-                        .map(node -> new RecoveryWatch(context, node, step.getLatestMillis())))
-            .map(RecoveryWatch::awaitRecovery));
+                        .map(node -> new RecoveryMonitor(context, node, step.getLatestMillis())))
+            .map(RecoveryMonitor::awaitRecovery));
   }
 
   /** A stopped or stalled node can resume its applier only after the other effects have ended. */
@@ -295,7 +295,7 @@ public final class FaultRun {
       return Futures.createCompleted();
     }
     return Futures.runSequence(
-        () -> awaitTrigger(step, TriggerWatch.hasRoleTrigger(step.getStep())),
+        () -> awaitTrigger(step, TriggerMonitor.hasRoleTrigger(step.getStep())),
         () -> prepareStep(step),
         () -> wrapper.wrapInjection(step.getStep(), () -> injectStep(step)));
   }

@@ -62,10 +62,10 @@ final class HookedLag {
   private CompletableFuture<Boolean> observeLag(LoadObservation start) {
     List<String> replicas =
         bound.targets().stream().flatMap(target -> listReplicas(target).stream()).toList();
-    Map<String, Long> watched = new TreeMap<>(baseline);
-    watched.keySet().retainAll(replicas);
+    Map<String, Long> monitored = new TreeMap<>(baseline);
+    monitored.keySet().retainAll(replicas);
     return probe
-        .listIncreases(watched, replicas)
+        .listIncreases(monitored, replicas)
         .thenAccept(effects -> effects.forEach(effect -> laggingNodes.add(effect.target())))
         .thenCompose(unused -> context.workers().observeLoad())
         .thenApply(

@@ -53,7 +53,7 @@ final class StepDelays {
     if (readyMillis == null) {
       return;
     }
-    if (TriggerWatch.hasRoleTrigger(run.getStep())) {
+    if (TriggerMonitor.hasRoleTrigger(run.getStep())) {
       accumulatedMillis = 0;
     }
     addDelay(run, readyMillis);

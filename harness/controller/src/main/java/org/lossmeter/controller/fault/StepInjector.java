@@ -14,7 +14,7 @@ import org.lossmeter.control.BoundStep;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
-import org.lossmeter.controller.agents.ProcessWatch;
+import org.lossmeter.controller.agents.ProcessMonitor;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
@@ -40,14 +40,14 @@ public final class StepInjector {
 
   private final AttemptPlan plan;
   private final AgentGroup agents;
-  private final ProcessWatch processWatch;
+  private final ProcessMonitor processMonitor;
   private final Timers timers;
   private boolean agentStalled;
 
   public StepInjector(TrialContext context) {
     this.plan = context.plan();
     this.agents = context.agents();
-    this.processWatch = context.processWatch();
+    this.processMonitor = context.processMonitor();
     this.timers = context.timers();
   }
 
@@ -140,7 +140,7 @@ public final class StepInjector {
 
   private CompletableFuture<List<String>> filterProcesses(
       List<String> names, Predicate<ProcessStatus> condition) {
-    return processWatch
+    return processMonitor
         .pollProcesses(names)
         .thenApply(
             statuses -> statuses.stream().filter(condition).map(ProcessStatus::name).toList());

@@ -55,7 +55,7 @@ final class StepOperations implements StepDriver {
   record FaultState(
       List<ApplyStall> activeStalls,
       List<String> promotionTargets,
-      ReactionWatch reaction,
+      ReactionMonitor reaction,
       Supplier<CompletableFuture<Void>> heal) {}
 
   StepOperations(TrialContext context, FaultState fault, BoundStep bound) {
@@ -63,7 +63,7 @@ final class StepOperations implements StepDriver {
     this.injector = new StepInjector(context);
     this.fault = fault;
     this.bound = bound;
-    // A successor controller must end these stalls without having begun them.
+    // A replacement controller must end these stalls without having begun them.
     this.applyStalls =
         bound.step().describeAction().evidence() == ActionProperties.Evidence.BACKLOG
             ? bound.targets().stream()

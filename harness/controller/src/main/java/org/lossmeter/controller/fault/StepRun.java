@@ -119,7 +119,7 @@ final class StepRun {
     return expiry;
   }
 
-  /** Tells a successor that the step may have been injected. */
+  /** Tells a replacement controller that the step may have been injected. */
   CompletableFuture<?> saveIntent() {
     status = StepObservation.Status.UNCONFIRMED;
     startMillis = context.clock().getMillis();

@@ -29,8 +29,8 @@ public final class RateReduction {
 
   private final TrialContext context;
 
-  /** Null unless a read or restore is being watched. */
-  private @Nullable CompletableFuture<Void> watchEnd;
+  /** Null unless a read or restore is being monitored. */
+  private @Nullable CompletableFuture<Void> monitorEnd;
 
   public RateReduction(TrialContext context) {
     this.context = context;
@@ -40,13 +40,13 @@ public final class RateReduction {
    * Reduces the rate from {@code plannedEndMillis} until {@link #restoreRate}. Has no effect while
    * an earlier call is in force.
    */
-  public void watchOverrun(int round, long plannedEndMillis) {
-    if (watchEnd != null
+  public void monitorOverrun(int round, long plannedEndMillis) {
+    if (monitorEnd != null
         || context.plan().settings().database().type().equals(DatabaseSettings.DEFAULT_TYPE)) {
       return;
     }
     CompletableFuture<Void> end = new CompletableFuture<>();
-    watchEnd = end;
+    monitorEnd = end;
     long startMillis = Math.max(plannedEndMillis, context.clock().getMillis() + MIN_PLANNED_MILLIS);
     context
         .timers()
@@ -60,9 +60,9 @@ public final class RateReduction {
    * @return when the last one ended, unless a burst has followed it
    */
   public OptionalLong restoreRate() {
-    if (watchEnd != null) {
-      watchEnd.complete(null);
-      watchEnd = null;
+    if (monitorEnd != null) {
+      monitorEnd.complete(null);
+      monitorEnd = null;
     }
     RateSchedule.Burst burst = context.workers().getSchedule().burst();
     if (burst == null || burst.factor() >= 1) {

@@ -332,7 +332,7 @@ public final class WorkerGroup {
 
   /**
    * Returns {@code total} with the probes of the {@code sealed} ledger. A worker's counters end
-   * with its process, and a successor controller never saw those of a dead one.
+   * with its process, and a replacement controller never saw those of a dead one.
    */
   public LoadObservation addSealedWrites(LoadObservation total, Outcomes sealed) {
     ClientSlots slots = new ClientSlots(load.clients(), load.applicationClients());

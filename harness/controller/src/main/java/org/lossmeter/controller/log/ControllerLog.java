@@ -21,8 +21,8 @@ import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.ledger.LedgerSession;
 
 /**
- * The attempt's progress, as single-decree decisions of the ledger. A successor adopts every entry
- * that its predecessors may have decided.
+ * The attempt's progress, as single-decree decisions of the ledger. A replacement controller adopts
+ * every entry that its predecessors may have decided.
  */
 public final class ControllerLog {
   /** Separates these entries from the decisions of the ledger itself, such as its seal. */
@@ -31,7 +31,7 @@ public final class ControllerLog {
   /** Covers one round and the end of the attempt. */
   private static final int RESERVED_BYTES = 1 << 20;
 
-  /** How many large values a successor loads at once. */
+  /** How many large values a replacement controller loads at once. */
   private static final int LOAD_CONCURRENCY = 16;
 
   private final LedgerPort ledger;

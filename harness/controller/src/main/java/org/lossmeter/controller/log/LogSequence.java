@@ -33,7 +33,9 @@ public final class LogSequence<T> {
     }
   }
 
-  /** Values are decided one after the other, so a successor recovers a prefix of them. */
+  /**
+   * Values are decided one after the other, so a replacement controller recovers a prefix of them.
+   */
   public CompletableFuture<?> appendValue(T value) {
     LogKey<T> key = createKey(entryCount++);
     lastDecision = lastDecision.thenCompose(unused -> log.decideValue(key, value));

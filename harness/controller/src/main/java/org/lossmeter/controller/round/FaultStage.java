@@ -40,11 +40,11 @@ final class FaultStage {
   private final RoundPlan round;
   private final HarnessFaults harnessFaults;
   private final FaultRun run;
-  private final HealthWatch health;
+  private final HealthMonitor health;
   private final LoadWindow window;
   private final LogKey<WindowCounters> windowKey;
   private final LongConsumer injectionListener;
-  private final InjectionWatch injections;
+  private final InjectionMonitor injections;
   private @Nullable SampleCollector samples;
   private boolean stepsRunning;
   private boolean effectsLasting;
@@ -64,10 +64,10 @@ final class FaultStage {
     this.context = context;
     this.round = round;
     this.harnessFaults = harnessFaults;
-    this.health = new HealthWatch(context, round.primary(), round.number() == 1);
+    this.health = new HealthMonitor(context, round.primary(), round.number() == 1);
     this.window = new LoadWindow(context, round.number());
     this.windowKey = round.createKey("window", WindowCounters.class);
-    this.injections = new InjectionWatch(context);
+    this.injections = new InjectionMonitor(context);
     this.injectionListener = injectionListener;
     this.run =
         new FaultRun(
@@ -78,7 +78,7 @@ final class FaultStage {
             this::injectBetweenMarkers);
     run.setInjectionListener(
         (step, confirmation) ->
-            injections.watchInjection(step, run.listStepsSoFar(), confirmation));
+            injections.monitorInjection(step, run.listStepsSoFar(), confirmation));
     run.recoverSteps();
   }
 
@@ -140,7 +140,7 @@ final class FaultStage {
     return CompletableFuture.anyOf(degradation, context.clock().awaitTime(startMillis))
         .thenCompose(
             first -> {
-              health.stopWatching();
+              health.stopMonitoring();
               return degradation.isDone()
                   ? degradation.thenApply(Optional::of)
                   : run.runLeadingSteps()

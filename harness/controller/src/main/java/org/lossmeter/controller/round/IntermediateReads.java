@@ -53,7 +53,7 @@ final class IntermediateReads {
    * Reads each interval after {@code faultMillis}. The read of the settled primary usually verifies
    * its predecessors in a linear log, so those are read only while {@code mayChangePrimary} holds.
    */
-  void startWatching(long faultMillis, BooleanSupplier mayChangePrimary) {
+  void startMonitoring(long faultMillis, BooleanSupplier mayChangePrimary) {
     this.faultMillis = faultMillis;
     BooleanSupplier poll =
         () -> {
@@ -69,7 +69,7 @@ final class IntermediateReads {
   }
 
   /** Abandons the unfinished reads, and returns the others once they are decided. */
-  CompletableFuture<List<RoundRead>> stopWatching() {
+  CompletableFuture<List<RoundRead>> stopMonitoring() {
     stopped = true;
     return lastDecision.thenApply(unused -> listDecidedReads());
   }
@@ -178,7 +178,7 @@ final class IntermediateReads {
 
   /**
    * An ack after the next promotion may be that of the node's next interval. The roles are decided
-   * first, because a successor discards a read whose interval it does not know.
+   * first, because a replacement controller discards a read whose interval it does not know.
    */
   private void saveRead(PrimaryInterval interval, RoundRead read) {
     if (!findLatestInterval().equals(Optional.of(interval))) {

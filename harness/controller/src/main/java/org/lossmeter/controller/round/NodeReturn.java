@@ -62,7 +62,7 @@ record NodeReturn(TrialContext context, RoundPlan plan) {
             .filter(node -> round.steps().stream().anyMatch(step -> step.targets().contains(node)))
             .toList();
     return context
-        .processWatch()
+        .processMonitor()
         .pollProcesses(targets)
         .thenApply(statuses -> statuses.stream().filter(status -> !status.running()))
         .thenApply(dead -> new DeadNodes(dead.map(ProcessStatus::name).toList()));

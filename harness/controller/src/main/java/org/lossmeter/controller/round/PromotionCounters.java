@@ -30,7 +30,7 @@ final class PromotionCounters {
     this.faultMillis = faultMillis;
   }
 
-  void startWatching() {
+  void startMonitoring() {
     context
         .timers()
         .superviseTask(
@@ -46,7 +46,7 @@ final class PromotionCounters {
                     }));
   }
 
-  void stopWatching() {
+  void stopMonitoring() {
     stopped = true;
   }
 

@@ -45,7 +45,7 @@ public final class Round {
     this.context = context;
     this.plan = plan;
     this.harnessFaults = harnessFaults;
-    this.faultStage = new FaultStage(context, plan, harnessFaults, this::watchPromotions);
+    this.faultStage = new FaultStage(context, plan, harnessFaults, this::monitorPromotions);
     this.intermediateReads = new IntermediateReads(context, plan, reader, readListener);
     this.faultReport = context.log().findRecovered(getEndKey()).orElse(null);
   }
@@ -97,7 +97,7 @@ public final class Round {
               report
                   .observation()
                   .findFirstInjection()
-                  .ifPresent(step -> watchPromotions(step.startMillis()));
+                  .ifPresent(step -> monitorPromotions(step.startMillis()));
               if (promotionCounters != null) {
                 promotionCounters.updateCounters();
               }
@@ -165,22 +165,22 @@ public final class Round {
                     : CompletableFuture.completedFuture(false))
         .thenCompose(
             acknowledged -> {
-              counters.stopWatching();
+              counters.stopMonitoring();
               return counters.updateCounters();
             })
         .thenCompose(
             promotion ->
                 intermediateReads
-                    .stopWatching()
+                    .stopMonitoring()
                     .thenApply(reads -> report.withSettlement(plan.draw(), promotion, reads)));
   }
 
-  private void watchPromotions(long faultMillis) {
+  private void monitorPromotions(long faultMillis) {
     if (promotionCounters == null) {
       promotionCounters =
           new PromotionCounters(context, plan.getIdPrefix() + "promotion/", faultMillis);
-      promotionCounters.startWatching();
-      intermediateReads.startWatching(faultMillis, faultStage::mayChangePrimary);
+      promotionCounters.startMonitoring();
+      intermediateReads.startMonitoring(faultMillis, faultStage::mayChangePrimary);
     }
   }
 

@@ -40,7 +40,7 @@ final class RoundReader {
   private final RoundChecks checks;
 
   /**
-   * Precedes the marker of the last finished round's read. A successor controller has none, and
+   * Precedes the marker of the last finished round's read. A replacement controller has none, and
    * reads every row once.
    */
   private String cursor = RowReader.NO_CURSOR;

@@ -207,7 +207,7 @@ public final class RoundSequence {
       RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
     ClusterRestore.Result start = restored;
     if (start == null) {
-      watchOverrun(finishedRounds.size(), schedule, originMillis);
+      monitorOverrun(finishedRounds.size(), schedule, originMillis);
     }
     CompletableFuture<Optional<End>> stage =
         start == null
@@ -220,9 +220,9 @@ public final class RoundSequence {
   }
 
   /** The read and restore of round {@code number} are planned to end at the next steady load. */
-  private void watchOverrun(int number, RoundSchedule schedule, long originMillis) {
+  private void monitorOverrun(int number, RoundSchedule schedule, long originMillis) {
     Duration plannedEnd = schedule.computeOffset(number + 1).minus(schedule.computeSteadyTime());
-    rateReduction.watchOverrun(number, originMillis + plannedEnd.toMillis());
+    rateReduction.monitorOverrun(number, originMillis + plannedEnd.toMillis());
   }
 
   private CompletableFuture<Optional<End>> runRound(
@@ -256,7 +256,7 @@ public final class RoundSequence {
         .thenCompose(
             report -> {
               nodesMayReturn = !context.plan().settings().fault().requiresFailover();
-              watchFailover(report.observation());
+              monitorFailover(report.observation());
               if (report.degraded()) {
                 return endRounds(handleDegradation(number, report));
               }
@@ -265,7 +265,7 @@ public final class RoundSequence {
                   : awaitSettled(round, report)
                       .thenCompose(
                           settled -> {
-                            watchOverrun(number, schedule, originMillis);
+                            monitorOverrun(number, schedule, originMillis);
                             return readPrimary(settled);
                           });
             });
@@ -302,7 +302,7 @@ public final class RoundSequence {
               if (nodesMayReturn) {
                 nodesMayReturn = false;
                 // A node that does not recover leaves the first deadline in force.
-                watchFailover(
+                monitorFailover(
                     (returned.observation().effectsEndMillis() == null ? report : returned)
                         .observation());
               }
@@ -311,10 +311,10 @@ public final class RoundSequence {
   }
 
   /**
-   * The checkpoint shows a successor that the machines still worked when the failover was missed.
-   * The segment outlasts the ledger.
+   * The checkpoint shows a replacement controller that the machines still worked when the failover
+   * was missed. The segment outlasts the ledger.
    */
-  private void watchFailover(RoundObservation round) {
+  private void monitorFailover(RoundObservation round) {
     unread = round;
     if (round.effectsEndMillis() != null) {
       long dueMillis =
@@ -332,7 +332,7 @@ public final class RoundSequence {
         new Event(Role.CONTROLLER.formatName(1), EventKinds.DEADLINE_EXPIRED, "", Map.of())
             .withMillis(dueMillis));
     context.timers().superviseTask(segments.publishOpenRound());
-    context.timers().superviseTask(context.processWatch().saveCheckpoint(dueMillis));
+    context.timers().superviseTask(context.processMonitor().saveCheckpoint(dueMillis));
   }
 
   private boolean isStopRequested() {
@@ -365,7 +365,7 @@ public final class RoundSequence {
   private CompletableFuture<Void> saveObservations(RoundReport report) {
     return CompletableFuture.allOf(
         context.monitor().saveObservations(),
-        context.processWatch().saveCheckpoint(report.observation().findEndMillis()));
+        context.processMonitor().saveCheckpoint(report.observation().findEndMillis()));
   }
 
   private CompletableFuture<Optional<End>> restoreCluster() {

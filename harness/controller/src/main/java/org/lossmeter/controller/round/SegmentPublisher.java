@@ -75,7 +75,7 @@ final class SegmentPublisher {
                         evidence.thenCompose(unused -> publishWithSavedRoles())));
   }
 
-  /** No successor then has fewer roles for a published read. */
+  /** No replacement controller then has fewer roles for a published read. */
   private CompletableFuture<Void> publishWithSavedRoles() {
     return buildOpenSegment()
         .thenCombine(context.monitor().saveObservations(), (segment, unused) -> segment)

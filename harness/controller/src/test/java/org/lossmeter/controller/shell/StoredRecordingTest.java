@@ -71,7 +71,7 @@ class StoredRecordingTest {
   }
 
   @Test
-  void successorLoadsRowsThatSpanSeveralEntries() {
+  void replacementLoadsRowsThatSpanSeveralEntries() {
     ReadRows large =
         new ReadRows(
             RowScan.of(drawRows(1, 3_000_000)), RowScan.of(drawRows(2, 100)), drawRows(3, 100));
@@ -80,11 +80,11 @@ class StoredRecordingTest {
     StoredRows storedLarge = first.storeRows(large).join();
     StoredRows storedSmall = first.storeRows(small).join();
 
-    StoredRecording successor = openRecording(2);
+    StoredRecording replacement = openRecording(2);
 
     assertThat(storedLarge.endIndex() - storedLarge.firstIndex()).isGreaterThan(1);
-    assertThat(listSets(successor.loadRows(storedLarge).join())).isEqualTo(listSets(large));
-    assertThat(listSets(successor.loadRows(storedSmall).join())).isEqualTo(listSets(small));
+    assertThat(listSets(replacement.loadRows(storedLarge).join())).isEqualTo(listSets(large));
+    assertThat(listSets(replacement.loadRows(storedSmall).join())).isEqualTo(listSets(small));
   }
 
   @Test

@@ -123,7 +123,7 @@ public record AttemptDirectory(Path path) {
 
   /**
    * Durably stores why the attempt ends, and returns the reason that applies. An earlier one stays,
-   * unless it has a cause that excuses it and {@code invalidity} has none. {@link
+   * unless it has a cause that exempts it and {@code invalidity} has none. {@link
    * InvalidityRules#COORDINATOR_EXIT} only stands for an unknown reason, and is not stored.
    */
   Invalidity recordAbort(Invalidity invalidity) throws IOException {

@@ -155,8 +155,8 @@ public final class AttemptSupervisor {
 
   /**
    * A lost agent may still run a fault hook on an attached cluster, and runs the {@code
-   * cleanup_hook} after stopping its controller. A successor would attribute their effects to the
-   * planned fault.
+   * cleanup_hook} after stopping its controller. A replacement controller would attribute their
+   * effects to the planned fault.
    */
   private boolean isControllerPinned() {
     return plan.settings().database().cluster() != null;

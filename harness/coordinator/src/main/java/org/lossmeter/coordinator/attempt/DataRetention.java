@@ -34,7 +34,7 @@ public final class DataRetention {
     return Files.exists(attemptDirectory.resolve(DataFiles.KEPT));
   }
 
-  /** Charges the budget for what an earlier coordinator kept. */
+  /** Subtracts what an earlier coordinator kept from the budget. */
   public synchronized void restoreDecision(Path attemptDirectory) throws IOException {
     remainingBytes -= DataFiles.read(attemptDirectory.resolve(DataFiles.KEPT)).bytes();
   }

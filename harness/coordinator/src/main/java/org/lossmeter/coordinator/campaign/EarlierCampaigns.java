@@ -59,7 +59,7 @@ final class EarlierCampaigns {
     }
   }
 
-  /** Most nights have a losing control, so those on other systems are omitted. */
+  /** Most campaigns have a losing control, so those on other systems are omitted. */
   List<EarlierCampaign> listCampaigns() {
     return campaigns.values().stream()
         .map(

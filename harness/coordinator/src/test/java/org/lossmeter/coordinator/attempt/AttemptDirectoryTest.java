@@ -18,7 +18,7 @@ class AttemptDirectoryTest {
   @TempDir Path directory;
 
   @Test
-  void excusedReasonNeverReplacesAnotherOne() throws IOException {
+  void exemptReasonNeverReplacesAnotherOne() throws IOException {
     AttemptDirectory attempt = new AttemptDirectory(directory);
 
     assertThat(attempt.recordAbort(InvalidityRules.COORDINATOR_EXIT))

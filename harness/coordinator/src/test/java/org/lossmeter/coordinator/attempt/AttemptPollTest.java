@@ -59,7 +59,7 @@ class AttemptPollTest {
   }
 
   @Test
-  void ignoresDeadDatabaseNodeIfASuccessorReportsSetupAfterTheFault() {
+  void ignoresDeadDatabaseNodeIfAReplacementReportsSetupAfterTheFault() {
     addFailure("database-1");
     statuses.put(getAgent("controller"), createStatus(true, List.of()));
 
@@ -109,7 +109,7 @@ class AttemptPollTest {
   /** A first poll after round 1 is that of a coordinator that adopted the attempt. */
   @ParameterizedTest
   @CsvSource({"1,2,", "1,4,", "1,5,AGENT_LOST", "5,2,"})
-  void agentRestartExcusesOnlyAnErrorOrMissedDeadlineOfItsRound(
+  void agentRestartExplainsOnlyAnErrorOrMissedDeadlineOfItsRound(
       int firstPolledRound, int restartRound, Invalidity.Cause expectedCause) {
     AttemptSupervisor supervisor = new AttemptSupervisor(PLAN);
     for (int round = firstPolledRound; round <= 5; round++) {

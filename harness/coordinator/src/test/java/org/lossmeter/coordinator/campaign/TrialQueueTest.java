@@ -95,7 +95,7 @@ class TrialQueueTest {
   }
 
   @Test
-  void chargesNoRerunForInterruptedAttempts() {
+  void consumesNoRerunForInterruptedAttempts() {
     recordResult(1, Verdict.INVALID, INTERRUPTED);
     recordResult(2, Verdict.INVALID, INTERRUPTED);
 
@@ -124,7 +124,7 @@ class TrialQueueTest {
   }
 
   @Test
-  void requeuesDegradedAttemptsUpToLimitBeforeChargingReruns() {
+  void requeuesDegradedAttemptsUpToLimitBeforeConsumingReruns() {
     for (int number = 1; number <= TrialQueue.MAX_REQUEUE_COUNT + 2; number++) {
       assertThat(queue.listQueuedTrials()).hasSize(1);
       recordResult(number, Verdict.INCONCLUSIVE, DEGRADED);

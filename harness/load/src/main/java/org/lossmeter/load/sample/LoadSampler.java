@@ -23,7 +23,7 @@ public final class LoadSampler {
   /** A longer period means that the worker did not run. */
   private static final long MAX_PERIOD_MILLIS = 250;
 
-  /** Exceeds the time until a controller's successor runs. */
+  /** Exceeds the time until a replacement controller runs. */
   private static final long RETENTION_MILLIS = 600_000;
 
   private final String worker;

@@ -12,8 +12,8 @@ import org.lossmeter.recording.Marker;
 
 /**
  * Records, as events, when each node's acks start and stop, and the write latency before each
- * fault. They give the downtime and explain losses, and no count or bound depends on them. Confined
- * to the worker's event loop.
+ * fault. They give the downtime and explain losses, and bound the acks whose node is unknown.
+ * Confined to the worker's event loop.
  */
 public final class AckObserver {
   static final long MIN_GAP_MICROS = 80_000;

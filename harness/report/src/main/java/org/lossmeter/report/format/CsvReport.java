@@ -85,7 +85,7 @@ public final class CsvReport {
         createTextColumn("settings_digest", CampaignRow::settingsDigest),
         createTextColumn("build_version", CampaignRow::buildVersion),
         new Column("answer", (view, row) -> view.findAnswer().map(Answer::getLabel).orElse(null)),
-        new Column("nights_needed", (view, row) -> view.countNightsNeeded()),
+        new Column("nights_needed", (view, row) -> view.countCampaignsNeeded()),
         new Column("campaign_verdict", (view, row) -> result.verdict().getLabel()),
         new Column("variant", CampaignRow::variant),
         new Column(

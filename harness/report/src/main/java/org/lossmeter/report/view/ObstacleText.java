@@ -102,8 +102,8 @@ public record ObstacleText(ProfileView view) {
   }
 
   private String describeForecast() {
-    Long nightCount = view.countNightsNeeded();
-    if (nightCount == null) {
+    Long campaignCount = view.countCampaignsNeeded();
+    if (campaignCount == null) {
       List<String> faults = view.listFaults(row -> row.totals().countConclusive() == 0);
       return faults.isEmpty()
           ? "A yes needs failovers, and every conclusive round was a recovery."
@@ -120,7 +120,7 @@ public record ObstacleText(ProfileView view) {
             need.trialCount() == need.roundCount()
                 ? ""
                 : " in " + formatCount(need.trialCount(), "trial"),
-            formatCount(nightCount, "more night"),
+            formatCount(campaignCount, "more night"),
             view.getProfile().rows().stream().anyMatch(row -> row.repeatedSeeds() > 0)
                 ? " with new seeds"
                 : "");

@@ -124,8 +124,10 @@ public final class ProfileView {
     return findForecast().map(forecast -> forecast.rows().get(profile.rows().indexOf(row)));
   }
 
-  public @Nullable Long countNightsNeeded() {
-    return answer == Answer.NOT_YET ? findForecast().map(Forecast::nightCount).orElse(null) : null;
+  public @Nullable Long countCampaignsNeeded() {
+    return answer == Answer.NOT_YET
+        ? findForecast().map(Forecast::campaignCount).orElse(null)
+        : null;
   }
 
   /** Returns yes, not yet or no, or else the purpose of a profile that is not under test. */

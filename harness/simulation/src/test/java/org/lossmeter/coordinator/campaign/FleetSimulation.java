@@ -24,7 +24,7 @@ import org.lossmeter.settings.NetworkCapacity;
 
 /**
  * Runs a campaign in virtual time with the production queue, admission, placement and reservations.
- * A killed coordinator loses all of those, and its successor has only the attempts.
+ * A killed coordinator loses all of those, and its replacement has only the attempts.
  */
 final class FleetSimulation {
   private static final MachineInfo MACHINE = new MachineInfo(2, 8L << 30, 40L << 30, "", 0);

@@ -44,7 +44,7 @@ class ControllerMoveTest {
   }
 
   @Test
-  void slowFormerAgentExcusesNoRound() {
+  void slowFormerAgentExemptsNoRound() {
     formerAgent.reachable = false;
     trial.runAt(85_000, () -> formerAgent.reachable = true);
 
@@ -85,7 +85,7 @@ class ControllerMoveTest {
   }
 
   @Test
-  void lossOfFormerMachineAfterMissedFailoverExcusesNothing() {
+  void lossOfFormerMachineAfterMissedFailoverExemptsNothing() {
     FakeTrial withoutElection = new FakeTrial("load.duration=5m");
     withoutElection.formerAgent.active = false;
     withoutElection.runAt(100_000, withoutElection::moveController);

@@ -138,7 +138,7 @@ class IdlePrimaryTest {
 
   /** The fallback at 12 s precedes the promotion at 16 s, after which the load resumes. */
   @Test
-  void successorsAcksDoNotExcuseIdleTimeBeforeTheElection() {
+  void successorsAcksDoNotExplainIdleTimeBeforeTheElection() {
     FakeTrial trial = createPartition("semi-sync");
     trial.worker.probeReply = ADMITTED;
     trial.runAt(12_000, () -> trial.worker.probeReply = SILENT);
@@ -190,7 +190,7 @@ class IdlePrimaryTest {
     "postgresql, patroni, true, 0, true",
     "postgresql, patroni, true, 1000, false"
   })
-  void toolsStateDoesNotExcuseAnIdlePrimaryAtTheFault(
+  void toolsStateDoesNotExplainAnIdlePrimaryAtTheFault(
       String database, String manager, boolean reachable, long capacity, boolean expected) {
     for (String mode : List.of("async", "semi-sync")) {
       FakeTrial trial =
@@ -219,7 +219,7 @@ class IdlePrimaryTest {
     "postgresql, patroni, semi-sync, SILENT, true",
     "postgresql, patroni, semi-sync, DISCONNECTED, false"
   })
-  void toolsElectionExcusesMissingAcksOnlyBehindARouter(
+  void toolsElectionExplainsMissingAcksOnlyBehindARouter(
       String database, String manager, String mode, ProbeReply reply, boolean expected) {
     assertThat(isIdleDuringElection(database, manager, mode, reply, 9_900)).isEqualTo(expected);
   }
@@ -230,7 +230,7 @@ class IdlePrimaryTest {
    */
   @ParameterizedTest
   @CsvSource({"10200, false", "9900, true"})
-  void toolsElectionExcusesOnlyTheLaterMissingAcksOfAnAsyncPrimary(
+  void toolsElectionExplainsOnlyTheLaterMissingAcksOfAnAsyncPrimary(
       long lastAckMillis, boolean expected) {
     assertThat(isIdleDuringElection("postgresql", "patroni", "async", DISCONNECTED, lastAckMillis))
         .isEqualTo(expected);
@@ -366,7 +366,7 @@ class IdlePrimaryTest {
   /** The primary stops answering anyone at 12 s, while its commits wait. */
   @ParameterizedTest
   @CsvSource({"true", "false"})
-  void waitingCommitsDoNotExcuseASilentPrimaryUnderSentinel(boolean silent) {
+  void waitingCommitsDoNotExplainASilentPrimaryUnderSentinel(boolean silent) {
     FakeTrial trial =
         createToolTrial(
             "redis",
@@ -471,7 +471,7 @@ class IdlePrimaryTest {
     "'signal, signal: stop', 10100, true",
     "'signal, signal: stop', 15000, false"
   })
-  void watchResumesAfterAnEndedStep(String action, long lastAckMillis, boolean expected) {
+  void monitoringResumesAfterAnEndedStep(String action, long lastAckMillis, boolean expected) {
     FakeTrial trial =
         new FakeTrial(
             "replication.mode=async",

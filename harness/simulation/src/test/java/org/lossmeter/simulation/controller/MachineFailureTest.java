@@ -13,14 +13,14 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.UnplannedFault;
 
 /**
- * No node is promoted after the primary's death at 10 s, so only evidence can excuse the attempt.
+ * No node is promoted after the primary's death at 10 s, so only evidence can exempt the attempt.
  */
 class MachineFailureTest {
   private final FakeTrial trial = new FakeTrial("load.duration=5m");
 
   @ParameterizedTest
   @ValueSource(longs = {14_000, 55_000})
-  void slowAgentDoesNotExcuseMissingPrimary(long silenceMillis) {
+  void slowAgentDoesNotExplainMissingPrimary(long silenceMillis) {
     FakeTrial brief = new FakeTrial();
     brief.runAt(39_000, () -> brief.agent.reachable = false);
     brief.runAt(39_000 + silenceMillis, () -> brief.agent.reachable = true);
@@ -29,7 +29,7 @@ class MachineFailureTest {
   }
 
   @Test
-  void agentThatStaysSilentForItsLeaseExcusesMissingPrimary() {
+  void agentThatStaysSilentForItsLeaseExplainsMissingPrimary() {
     FakeTrial brief = new FakeTrial();
     brief.runAt(11_000, () -> brief.agent.reachable = false);
 
@@ -103,7 +103,7 @@ class MachineFailureTest {
   }
 
   @Test
-  void successorOnRestartedAgentEndsAttempt() {
+  void replacementOnRestartedAgentEndsAttempt() {
     trial.runAt(
         11_000,
         () -> {
@@ -116,7 +116,7 @@ class MachineFailureTest {
 
   @ParameterizedTest
   @CsvSource({"restart,true", "restart,false", "refusal,false", "disk,false"})
-  void failureAfterMissedFailoverExcusesNothing(String failure, boolean takeover) {
+  void failureAfterMissedFailoverExemptsNothing(String failure, boolean takeover) {
     trial.runAt(
         100_000,
         () -> {

@@ -92,7 +92,7 @@ class PublishedFindingsTest {
   }
 
   @Test
-  void lossIsPublishedOnlyOnceASuccessorWouldKnowItsRead() {
+  void lossIsPublishedOnlyOnceAReplacementWouldKnowItsRead() {
     trial.rows.absent.add(1, 11, 30);
     trial.runAt(13_500, () -> trial.ledger.getProcess().pause(1_500 * Simulator.MILLISECOND));
     List<RoundFindings> beforeDecision = new ArrayList<>();
@@ -108,7 +108,7 @@ class PublishedFindingsTest {
   }
 
   @Test
-  void successorPublishesTheLossThatItsPredecessorDecided() {
+  void replacementPublishesTheLossThatItsPredecessorDecided() {
     trial.rows.absent.add(1, 11, 30);
     trial.runAt(13_500, () -> trial.agent.reachable = false);
     trial.runAt(
@@ -164,7 +164,7 @@ class PublishedFindingsTest {
   }
 
   @Test
-  void lossOfTheFinalReadOutlastsASuccessorWhoseReadFails() {
+  void lossOfTheFinalReadOutlastsAReplacementWhoseReadFails() {
     FakeTrial single = createTrialWithFinalLoss();
     replaceControllerAtStaging(single, () -> single.cluster.removeNode("database-2"));
 
@@ -206,7 +206,7 @@ class PublishedFindingsTest {
   }
 
   @Test
-  void machineFailureThatOnlyASuccessorSeesExplainsAFailedRestore() {
+  void machineFailureThatOnlyAReplacementSeesExplainsAFailedRestore() {
     List<Reason> beforeTakeover = new ArrayList<>();
     trial.rows.readsPerPrimary = 1;
     trial.cluster.restoreFailure = new IOException("diverged");

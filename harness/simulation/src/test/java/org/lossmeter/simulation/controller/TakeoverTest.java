@@ -49,7 +49,7 @@ class TakeoverTest {
 
   /** The first controller is replaced at 12 s, while the partition lasts and commits wait. */
   @Test
-  void successorRecordsTheSamplesFromBeforeItsStart() {
+  void replacementRecordsTheSamplesFromBeforeItsStart() {
     FakeTrial trial =
         new FakeTrial(
             "fault.steps=[{name: fault, action: link-stall, target: primary, peers: replicas, duration: 10s}]");
@@ -97,7 +97,8 @@ class TakeoverTest {
   private static FakeTrial createTakeoverAfterWorkerDeath() {
     FakeTrial trial = new FakeTrial("fault.requires_failover=false");
     trial.electAt(13_000, "database-1", 2);
-    // One tick removes 14,000 acks from the counters, as a worker's death does for the successor.
+    // One tick removes 14,000 acks from the counters, as a worker's death does for the replacement
+    // controller.
     trial.runAt(14_995, () -> trial.worker.capacity = -1_400_000);
     trial.runAt(15_005, () -> trial.worker.capacity = 1_000);
     trial.runAt(15_005, trial::startController);
@@ -105,7 +106,7 @@ class TakeoverTest {
   }
 
   @Test
-  void successorGivesALateFailoverTheWholeDeadline() {
+  void replacementGivesALateFailoverTheWholeDeadline() {
     FakeTrial late = FakeTrial.ofRounds(1, "load.duration=100s").electAfterEachKill();
     late.runAt(60_000, late::startController);
     late.runAt(99_000, late::killController);
@@ -117,7 +118,7 @@ class TakeoverTest {
   }
 
   @Test
-  void successorKeepsTheInjectedStepsAndHoldsTheirEffectsUntilThePromotion() {
+  void replacementKeepsTheInjectedStepsAndHoldsTheirEffectsUntilThePromotion() {
     FakeTrial trial = new FakeTrial(STEPS);
     trial.runAt(12_000, trial::startController);
     trial.electAt(20_000, "database-3", 2);
@@ -155,7 +156,7 @@ class TakeoverTest {
     for (long takeoverMillis = 105; takeoverMillis < 20_000; takeoverMillis += 300) {
       FakeTrial trial = new FakeTrial(STEPS);
       trial.runAt(takeoverMillis, trial::startController);
-      // A successor that starts within the window repeats it, which delays the fault.
+      // A replacement controller that starts within the window repeats it, which delays the fault.
       long faultMillis =
           takeoverMillis < 10_000 ? Math.max(10_000, takeoverMillis + 5_000) : 10_000;
       trial.electAt(faultMillis + 3_000, "database-3", 2);
@@ -181,7 +182,7 @@ class TakeoverTest {
 
   @ParameterizedTest
   @ValueSource(longs = {2_005, 9_005})
-  void successorContinuesWithTheMeasuredRate(long takeoverMillis) {
+  void replacementContinuesWithTheMeasuredRate(long takeoverMillis) {
     FakeTrial trial = new FakeTrial("load.rate=auto");
     trial.worker.capacity = 4_000;
     trial.runAt(takeoverMillis, trial::startController);
@@ -194,7 +195,7 @@ class TakeoverTest {
   }
 
   @Test
-  void successorWithoutSurvivingWorkersContinuesAtThePublishedPosition() {
+  void replacementWithoutSurvivingWorkersContinuesAtThePublishedPosition() {
     FakeTrial trial = new FakeTrial("load.duration=70s", "fault.at=68s");
     trial.runAt(
         60_005,
@@ -225,7 +226,7 @@ class TakeoverTest {
   }
 
   @Test
-  void successorObservesAFullWindowBeforeAnEarlyFault() {
+  void replacementObservesAFullWindowBeforeAnEarlyFault() {
     FakeTrial trial = new FakeTrial("fault.at=2s");
     trial.runAt(1_500, trial::startController);
 
@@ -235,7 +236,7 @@ class TakeoverTest {
   }
 
   @Test
-  void successorThatReachesNoWorkerObservesAFullWindow() {
+  void replacementThatReachesNoWorkerObservesAFullWindow() {
     FakeTrial trial = new FakeTrial("fault.at=2s");
     trial.runAt(5, trial::killController);
     trial.runAt(18_000, () -> trial.worker.stopped = true);
@@ -259,7 +260,7 @@ class TakeoverTest {
   }
 
   @Test
-  void successorReconnectsANodeThatAnInterruptedPowerCutLeftRunning() {
+  void replacementReconnectsANodeThatAnInterruptedPowerCutLeftRunning() {
     FakeTrial trial = new FakeTrial("fault.type=power-cut");
     trial.agent.droppedAction = Action.POWER_CUT;
     trial.runAt(10_500, trial::startController);

@@ -141,7 +141,7 @@ class WorkerEventsTest {
   }
 
   @Test
-  void successorWithoutATransferKeepsOnlyTheManagersEvents() {
+  void replacementWithoutATransferKeepsOnlyTheManagersEvents() {
     FakeTrial trial = createTrial(2);
     trial.runAt(
         12_000,

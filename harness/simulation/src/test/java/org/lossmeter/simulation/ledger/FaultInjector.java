@@ -88,13 +88,13 @@ final class FaultInjector {
       case 2 -> blockLinks(former.getHost(), 0.7, durationNanos);
       default -> {}
     }
-    SimulatedNode successor =
-        former.createSuccessor(LedgerNetwork.FIRST_SPARE_HOST + replacementCount++);
-    nodes.set(former.getIndex(), successor);
+    SimulatedNode replacement =
+        former.createReplacement(LedgerNetwork.FIRST_SPARE_HOST + replacementCount++);
+    nodes.set(former.getIndex(), replacement);
     int maxPlanDelayMillis = random.drawElement(List.of(20, 1_000, 4_000));
-    markImpaired(successor, maxPlanDelayMillis * Simulator.MILLISECOND);
-    network.announceReplacement(successor, () -> random.drawNanos(maxPlanDelayMillis));
-    simulator.scheduleTask(random.drawNanos(300), successor::start);
+    markImpaired(replacement, maxPlanDelayMillis * Simulator.MILLISECOND);
+    network.announceReplacement(replacement, () -> random.drawNanos(maxPlanDelayMillis));
+    simulator.scheduleTask(random.drawNanos(300), replacement::start);
   }
 
   int getReplacementCount() {

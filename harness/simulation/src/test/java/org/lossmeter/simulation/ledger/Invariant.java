@@ -16,7 +16,7 @@ enum Invariant {
   READS_MATCH_APPENDS,
   /** All controllers get the same proposed value for a key, and the same seal. */
   DECISIONS_AGREE,
-  /** A successor recovers every decision that was made before it started. */
+  /** A replacement controller recovers every decision that was made before it started. */
   DECISIONS_ARE_RECOVERED,
   /** No seal follows a moment at which a majority was dead or had not caught up. */
   MAJORITY_LOSS_PREVENTS_SEAL,

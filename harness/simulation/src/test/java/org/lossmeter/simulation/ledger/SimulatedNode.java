@@ -30,7 +30,7 @@ final class SimulatedNode {
   private final int maxDiskDelayMillis;
   private SimulatedProcess process;
   private LedgerNode node;
-  private SimulatedNode successor;
+  private SimulatedNode replacement;
   private int startCount;
   private long diskStalledUntilNanos;
 
@@ -71,14 +71,14 @@ final class SimulatedNode {
   }
 
   /** Returns null unless this machine was replaced. */
-  SimulatedNode getSuccessor() {
-    return successor;
+  SimulatedNode getReplacement() {
+    return replacement;
   }
 
   /** Returns an empty machine for the same node. This one is left as it is, and may run on. */
-  SimulatedNode createSuccessor(int newHost) {
-    successor = new SimulatedNode(simulator, network, membership, index, newHost, this);
-    return successor;
+  SimulatedNode createReplacement(int newHost) {
+    replacement = new SimulatedNode(simulator, network, membership, index, newHost, this);
+    return replacement;
   }
 
   int getIncarnation() {

@@ -156,7 +156,7 @@ public final class Simulation {
     driver.scheduleRepeatedly(() -> simulator.getRandom().drawNanos(maxIntervalMillis), action);
   }
 
-  /** Starts a successor while its predecessors keep running. */
+  /** Starts a replacement while its predecessors keep running. */
   private void startController() {
     if (controllers.size() < MAX_CONTROLLERS) {
       SimulatedController controller = addController();

@@ -155,7 +155,7 @@ final class CampaignSimulation {
   private void checkAnswer(CampaignResult result, Answer answer) {
     CampaignTotals totals = result.totals();
     int lossRoundCount =
-        attempts.stream().mapToInt(TrialSimulation.Summary::unexcusedLossRounds).sum();
+        attempts.stream().mapToInt(TrialSimulation.Summary::nonExemptLossRounds).sum();
     String evidence =
         result.verdict()
             + ", "

@@ -88,8 +88,8 @@ final class FailureHistory {
         && machineFailures.stream().allMatch(this::hitsOnlyLedger);
   }
 
-  /** A pause excuses nothing, unless it costs the ledger its majority. */
-  boolean mayExcuseAttempt() {
+  /** A pause exempts nothing, unless it costs the ledger its majority. */
+  boolean mayExemptAttempt() {
     return machineFailures.stream()
             .anyMatch(failure -> !failure.isPause() && !hitsOnlyLedger(failure))
         || machineFailures.stream()
@@ -104,8 +104,8 @@ final class FailureHistory {
    * Counts the rounds with a loss, except the last one if a failed machine may have prevented its
    * read.
    */
-  int countUnexcusedRounds(List<RoundLoss> losses, TrialResult result) {
-    boolean unread = result.verdict() == Verdict.INVALID && mayExcuseAttempt();
+  int countNonExemptRounds(List<RoundLoss> losses, TrialResult result) {
+    boolean unread = result.verdict() == Verdict.INVALID && mayExemptAttempt();
     return Lists.countMatches(
         losses.subList(0, losses.size() - (unread ? 1 : 0)), loss -> !loss.writeIds().isEmpty());
   }

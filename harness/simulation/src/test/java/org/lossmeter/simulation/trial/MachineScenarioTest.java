@@ -56,7 +56,10 @@ class MachineScenarioTest {
                     .containsExactly(Verdict.ZERO_LOSS, Verdict.ZERO_LOSS, Verdict.ZERO_LOSS));
   }
 
-  /** The successor publishes the last segment, and has not run the harness fault itself. */
+  /**
+   * The replacement controller publishes the last segment, and has not run the harness fault
+   * itself.
+   */
   @Test
   void keptRoundHasTheHarnessFaultOfAnEarlierController() {
     NamedScenario.createSafePreset(
@@ -172,7 +175,7 @@ class MachineScenarioTest {
             run -> run.streamSteps("fault").anyMatch(step -> step.failure() != null));
   }
 
-  /** The stopped workers cannot tell the successor how long no controller ran. */
+  /** The stopped workers cannot tell the replacement controller how long no controller ran. */
   @Test
   void pauseAfterTheLoadIsDatedInNoEarlierRound() {
     assertThat(
@@ -180,7 +183,7 @@ class MachineScenarioTest {
                 .setLayout(Layout.COMPACT)
                 .addMachineFailure(SLOW_AGENT, "controller", 4, Stage.LOAD_END, 23, 21_000)
                 .runUntilReached(
-                    "a successor took over after the workers had stopped",
+                    "a replacement controller took over after the workers had stopped",
                     run ->
                         run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasRole(NodeRole.UNOBSERVED)))
         .as("the gap is recorded as unmeasured")
@@ -188,7 +191,7 @@ class MachineScenarioTest {
             run -> run.getObservations().roles().stream().anyMatch(RoleObservation::unmeasured));
   }
 
-  /** The pause begins and ends in the time that the successor's clock omits. */
+  /** The pause begins and ends in the time that the replacement controller's clock omits. */
   @Test
   void pauseThatATakeoverOmitsIsDatedInNoEarlierRound() {
     new NamedScenario("fault.count=4", "load.duration=13s")
@@ -199,7 +202,7 @@ class MachineScenarioTest {
         .setLayout(Layout.COMPACT)
         .addMachineFailure(SILENT, "controller", 4, Stage.STEP, 0, 17_880)
         .runUntilReached(
-            "a successor took over during the pause",
+            "a replacement controller took over during the pause",
             run -> run.hasEvent(EventKinds.AGENT_PAUSED) && run.hasRole(NodeRole.UNOBSERVED));
   }
 

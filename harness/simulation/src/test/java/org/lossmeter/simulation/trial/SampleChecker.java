@@ -49,10 +49,10 @@ final class SampleChecker {
     result.listJudgedRounds().forEach(this::checkRound);
     result.roundFindings().stream().filter(RoundFindings::finished).forEach(this::checkFindings);
     TrialInvariant.TRUE_LOSS_STAYS_IN_SAMPLE.check(
-        countRoundsAgainstProfile() >= failures.countUnexcusedRounds(losses, result),
+        countRoundsAgainstProfile() >= failures.countNonExemptRounds(losses, result),
         evidence.rounds() + " for " + losses);
-    TrialInvariant.EXCUSE_NEEDS_MACHINE_FAILURE.check(
-        !evidence.stoppedByHarness() || failures.mayExcuseAttempt() || !evidence.faultBegan(),
+    TrialInvariant.EXEMPTION_NEEDS_MACHINE_FAILURE.check(
+        !evidence.stoppedByHarness() || failures.mayExemptAttempt() || !evidence.faultBegan(),
         result.reasonDetails());
     if (failures.hasOnlyLostLedgerMinority()) {
       checkLedgerMinority();
@@ -67,11 +67,11 @@ final class SampleChecker {
   /** An invalid attempt's last round also counts, unless the harness stopped it. */
   private int countRoundsAgainstProfile() {
     RoundTally rounds = evidence.rounds();
-    boolean unexcused =
+    boolean nonExempt =
         result.verdict() == Verdict.INVALID
             && evidence.faultBegan()
             && !evidence.stoppedByHarness();
-    return rounds.withLoss() + rounds.unresolved() + rounds.uncovered() + (unexcused ? 1 : 0);
+    return rounds.withLoss() + rounds.unresolved() + rounds.uncovered() + (nonExempt ? 1 : 0);
   }
 
   /** Findings end at their round's read, so only bounds of zero can be compared with its loss. */

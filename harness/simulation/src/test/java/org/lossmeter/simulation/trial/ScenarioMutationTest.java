@@ -163,7 +163,10 @@ class ScenarioMutationTest {
             "promotionJustBeforeAStepDoesNotEndItsEffect",
             "EFFECT_LASTS_UNTIL_REACTION",
             new SourceMutant(
-                CONTROLLER, "controller.fault.ReactionWatch", ".filter(this::followsEffect)", "")),
+                CONTROLLER,
+                "controller.fault.ReactionMonitor",
+                ".filter(this::followsEffect)",
+                "")),
         describeDefect(
             MachineScenarioTest.class,
             "attemptIsDatedFromItsEarliestMachineFailure",
@@ -171,7 +174,7 @@ class ScenarioMutationTest {
             new SourceMutant(
                 CONTROLLER,
                 "controller.LoadPhase",
-                "context.processWatch().hasSilentAgent()",
+                "context.processMonitor().hasSilentAgent()",
                 "false")),
         describeDefect(
             MachineScenarioTest.class,

@@ -81,7 +81,7 @@ class StepScenarioTest {
   }
 
   @Test
-  void failedStallIsNotChargedWithTheEndOfAnEarlierOne() {
+  void failedStallIsNotAssignedTheEndOfAnEarlierOne() {
     new NamedScenario("replication.mode=sync", "fault.count=4", "load.duration=10s")
         .setSteps(
             """

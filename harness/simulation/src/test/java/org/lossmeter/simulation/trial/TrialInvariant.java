@@ -53,7 +53,7 @@ enum TrialInvariant {
   /** A round counts against its profile if its restore copied back rows that a crash destroyed. */
   RESTORE_HIDES_NO_DAMAGE,
   /** A rerun replaces an attempt with a fault only if a machine failed, and was not only slow. */
-  EXCUSE_NEEDS_MACHINE_FAILURE,
+  EXEMPTION_NEEDS_MACHINE_FAILURE,
   /** A lost, restarted or full machine leaves no round of a safe preset unresolved. */
   LOST_MACHINE_COSTS_ONLY_A_RERUN,
   /** Every round has the verdict that it has without the failure of one ledger machine. */

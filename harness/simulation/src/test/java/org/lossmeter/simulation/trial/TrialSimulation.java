@@ -34,14 +34,14 @@ final class TrialSimulation {
   /**
    * What an attempt that satisfied every invariant produced.
    *
-   * @param unexcusedLossRounds see {@link FailureHistory#countUnexcusedRounds}
+   * @param nonExemptLossRounds see {@link FailureHistory#countNonExemptRounds}
    */
   record Summary(
       Recording recording,
       TrialResult result,
       GroundTruth truth,
       List<MachineFailure> machineFailures,
-      int unexcusedLossRounds,
+      int nonExemptLossRounds,
       long eventCount) {
     List<Verdict> roundVerdicts() {
       return SampleChecker.listVerdicts(result);
@@ -133,7 +133,7 @@ final class TrialSimulation {
         result,
         truth,
         failures.getMachineFailures(),
-        failures.countUnexcusedRounds(losses, result),
+        failures.countNonExemptRounds(losses, result),
         simulator.getEventCount());
   }
 

@@ -31,7 +31,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @ValueSource(booleans = {true, false})
   void unresolvedAttemptOutlastsTheAgentsRestart(boolean collected) throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController controller = awaitNextController();
     controller.beginFault();
     if (!collected) {
@@ -45,7 +45,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     deleteDirectory("out");
     fleet.restartAgents(/* keepFiles= */ true);
 
-    LossmeterProcess second = startNamedNight("out", ID);
+    LossmeterProcess second = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(0);
 
     second.awaitExit(5);
@@ -57,7 +57,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void campaignThatASignalStoppedIsRebuilt() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(7);
     awaitNextController();
     first.getHandle().destroy();
@@ -70,7 +70,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @ValueSource(booleans = {true, false})
   void unlistedLossStartsNoNewCampaign(boolean agentDisksLost) throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(7);
     awaitNextController();
     first.getHandle().destroy();
@@ -94,7 +94,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void resumeReopensNoAttemptWhoseAgentsHoldNothingNew() throws Exception {
     fixture.writeCampaign(3, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController losing = awaitNextController();
     losing.publishRound(1, 7, losing.getPlan().getAgents());
     losing.abortAttempt();
@@ -117,7 +117,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     startCollection("out", ID).awaitExit(5);
     Endpoint stale = fleet.listAgents().get(0);
     fleet.disconnectAgent(stale);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(7);
     awaitNextController();
     first.killProcess();
@@ -130,7 +130,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void rebuildIsRefusedWhileEveryAgentWithTheLossIsUnreachable() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController controller = awaitNextController();
     controller.publishRound(1, 7, controller.getPlan().getAgents());
     fixture.awaitFinding(first, "out");
@@ -139,27 +139,27 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     deleteDirectory("out");
     controller.getPlan().getAgents().forEach(fleet::disconnectAgent);
 
-    assertThat(startNamedNight("out", ID).awaitExit(2).readStderr())
+    assertThat(startNamedCampaign("out", ID).awaitExit(2).readStderr())
         .contains(controller.getPlan().attemptId(), "lost 7 acknowledged writes");
 
     for (Endpoint agent : controller.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
-    startNamedNight("out", ID).awaitExit(3);
+    startNamedCampaign("out", ID).awaitExit(3);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.LOSS));
   }
 
   @Test
   void rebuildIsPendingWhileEveryAgentOfAStartedAttemptIsUnreachable() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController controller = awaitNextController();
     first.killProcess();
     controller.finishAttempt(7);
     deleteDirectory("out");
     controller.getPlan().getAgents().forEach(fleet::disconnectAgent);
 
-    LossmeterProcess second = startNamedNight("out", ID);
+    LossmeterProcess second = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(0);
     assertThat(second.awaitExit(5).readStderr()).contains(controller.getPlan().attemptId());
     assertThat(fixture.runCommand(5, "report", "out", "--bound=96%"))
@@ -167,21 +167,21 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
 
     copyDirectory("out", "discarded");
     deleteDirectory(fixture.findFirstAttempt("discarded").toString());
-    startNamedNight("discarded", ID).awaitExit(0);
+    startNamedCampaign("discarded", ID).awaitExit(0);
     fixture.runCommand(5, "report", "out", "discarded");
 
     for (Endpoint agent : controller.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
-    startNamedNight("out", ID).awaitExit(3);
+    startNamedCampaign("out", ID).awaitExit(3);
     assertThat(fixture.readVerdicts("out"))
         .containsExactly(List.of(Verdict.LOSS, Verdict.ZERO_LOSS));
   }
 
   @Test
-  void rebuildFromStaleMarkersIsPendingUntilEveryAgentHasReplied() throws Exception {
+  void rebuildFromStaleManifestsIsPendingUntilEveryAgentHasReplied() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController clean = awaitNextController();
     fleet.failCallsEverywhere("storeCampaignManifest");
     clean.finishAttempt(0);
@@ -201,7 +201,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     for (Endpoint agent : losing.getPlan().getAgents()) {
       fleet.reconnectAgent(agent);
     }
-    startNamedNight("out", ID).awaitExit(3);
+    startNamedCampaign("out", ID).awaitExit(3);
     assertThat(fixture.readVerifiedResult("out").trials()).noneMatch(TrialSummary::pending);
   }
 
@@ -211,7 +211,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     List<Endpoint> agents = new ArrayList<>(fleet.listAgents());
     fleet.disconnectAgent(agents.remove(0));
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController controller = awaitNextController();
     first.waitUntil(() -> fixture.readStatus("out").contains(": load"));
     first.killProcess();
@@ -220,11 +220,12 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
 
     if (stateLost) {
       deleteDirectory("state");
-      assertThat(startNamedNight("out", ID).awaitExit(5).readStderr()).contains("have not replied");
+      assertThat(startNamedCampaign("out", ID).awaitExit(5).readStderr())
+          .contains("have not replied");
       Files.write(directory.resolve("fleet/inventory.yaml"), Json.toBytes(Map.of("hosts", agents)));
     }
 
-    startNamedNight("out", ID).awaitExit(0);
+    startNamedCampaign("out", ID).awaitExit(0);
   }
 
   @ParameterizedTest
@@ -233,7 +234,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(1, 0, LOAD);
     List<Endpoint> uninformed = fleet.listAgents().subList(0, 6);
     uninformed.forEach(fleet::disconnectAgent);
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController controller = awaitNextController();
     first.waitUntil(() -> fixture.readStatus("out").contains(": load"));
     first.killProcess();
@@ -272,14 +273,14 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     for (Endpoint agent : unreachable.subList(0, 2)) {
       fleet.reconnectAgent(agent);
     }
-    runCleanNight("out");
+    runCleanCampaign("out");
     assertThat(getAnswer(readReport(0, "out"))).isEqualTo("yes");
   }
 
   @Test
   void attemptOnAgentsThatLeftTheInventoryIsPendingAndBlocksNoLaterNight() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess monday = startNamedNight("disk/monday", ID);
+    LossmeterProcess monday = startNamedCampaign("disk/monday", ID);
     SimulatedController controller = awaitNextController();
     monday.killProcess();
     deleteDirectory("disk");
@@ -331,7 +332,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     fixture.writeCampaign(2, 0, LOAD);
     startCollection("out", ID).awaitExit(5);
     copyDirectory("out", "earlier");
-    LossmeterProcess first = startNamedNight("out", ID);
+    LossmeterProcess first = startNamedCampaign("out", ID);
     SimulatedController controller = awaitNextController();
     first.waitUntil(() -> fixture.readStatus("out").contains("1 running"));
     first.killProcess();
@@ -373,7 +374,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     copyDirectory("out", "backup");
     List<Endpoint> staleAgents = fleet.listAgents().subList(0, 6);
     staleAgents.forEach(fleet::disconnectAgent);
-    LossmeterProcess original = startNamedNight("out", ID);
+    LossmeterProcess original = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(7);
     original.awaitExit(3);
     deleteDirectory("out");
@@ -383,7 +384,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
       fleet.reconnectAgent(agent);
     }
 
-    LossmeterProcess restored = startNamedNight("backup", ID);
+    LossmeterProcess restored = startNamedCampaign("backup", ID);
     awaitNextController().finishAttempt(0);
 
     assertThat(restored.awaitExit(5).readStderr()).contains("have not replied");
@@ -393,7 +394,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
   @Test
   void copyWithoutAGenerationIsPendingUntilAnotherCountsItsUnlistedAttempts() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess campaign = startNamedNight("out", ID);
+    LossmeterProcess campaign = startNamedCampaign("out", ID);
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(0);
     Files.delete(directory.resolve("out/progress.json"));
@@ -433,7 +434,7 @@ class CampaignRebuildTest extends SimulatedCampaignFixture {
     String campaignId = fixture.readCampaignId("out");
     deleteDirectory("out");
 
-    LossmeterProcess second = startNamedNight("out", ID);
+    LossmeterProcess second = startNamedCampaign("out", ID);
     second.waitUntil(() -> Files.exists(directory.resolve("out/identity.json")));
     assertThat(fixture.readCampaignId("out")).isEqualTo(campaignId);
     awaitNextController().finishAttempt(0);

@@ -23,7 +23,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
   @Test
   void sealedCampaignRunsNothingAndKeepsItsFiles() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    runCleanNight("night");
+    runCleanCampaign("night");
     byte[] expectedJson = Files.readAllBytes(directory.resolve("night/campaign.json"));
     CampaignSeal seal = listSeals("night").get(0);
 
@@ -40,7 +40,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
   @Test
   void trialsThatTheDeadlineLeftAreAFollowUpThatEveryCommandPools() throws Exception {
     fixture.writeCampaign(2, 0, LOAD);
-    LossmeterProcess first = startNamedNight("night", "night");
+    LossmeterProcess first = startNamedCampaign("night", "night");
     awaitNextController().finishAttempt(0);
     awaitNextController();
     first.getHandle().destroy();
@@ -73,7 +73,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
   @ValueSource(strings = {"round", "recording", "collected", "sealed"})
   void exclusionRemovesNoKnownLoss(String stage) throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess monday = startNamedNight("monday", "monday");
+    LossmeterProcess monday = startNamedCampaign("monday", "monday");
     SimulatedController controller = awaitNextController();
     switch (stage) {
       case "round" -> {
@@ -97,7 +97,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
     fleet.stopAttempts();
     deleteDirectory("state");
 
-    runCleanNight("tuesday", 5);
+    runCleanCampaign("tuesday", 5);
 
     JsonNode report = readReport(5, "tuesday", "--exclude=monday", "--require=yes");
     assertThat(report.at("/scope/known_losses/0/lost_count").asLong()).isEqualTo(7);
@@ -122,7 +122,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
         Files.readString(file)
             .replace(
                 "safe: {}", "control: {expect: loss, settings: {replication.mode: " + mode + "}}"));
-    LossmeterProcess monday = startNamedNight("monday", "monday");
+    LossmeterProcess monday = startNamedCampaign("monday", "monday");
     SimulatedController controller = awaitNextController();
     if (stage.equals("sealed")) {
       controller.finishAttempt(7);
@@ -135,7 +135,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
     deleteDirectory("state");
     fixture.writeCampaign(1, 0, LOAD);
 
-    runCleanNight("tuesday", expectedExitCode);
+    runCleanCampaign("tuesday", expectedExitCode);
 
     JsonNode report = readReport(expectedExitCode, "tuesday", "--exclude=monday", "--require=yes");
     assertThat(report.at("/scope/known_losses/0/lost_count").asLong())
@@ -151,14 +151,14 @@ class CampaignSealTest extends SimulatedCampaignFixture {
         file,
         Files.readString(file)
             .replace("safe: {}", "safe: {settings: {replication.ack_point: receive}}"));
-    LossmeterProcess monday = startNamedNight("monday", "monday");
+    LossmeterProcess monday = startNamedCampaign("monday", "monday");
     awaitNextController().finishAttempt(7);
     monday.awaitExit(3);
     fixture.writeCampaign(1, 0, LOAD);
 
-    assertThat(startNamedNight("other", "monday").awaitExit(2).readStderr())
+    assertThat(startNamedCampaign("other", "monday").awaitExit(2).readStderr())
         .contains("exists with other settings");
-    runCleanNight("tuesday");
+    runCleanCampaign("tuesday");
 
     readReport(0, "tuesday", "--require=yes");
   }
@@ -166,7 +166,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
   @Test
   void lossThatAMachineReturnsAfterTheSealIsUncollectedUntilAFollowUpHasIt() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess monday = startNamedNight("monday", "monday");
+    LossmeterProcess monday = startNamedCampaign("monday", "monday");
     SimulatedController controller = awaitNextController();
     monday.waitUntil(() -> fixture.readStatus("monday").contains(": load"));
     ProcessPlan ledgerNode = controller.getPlan().getProcess("ledger-1");
@@ -179,7 +179,7 @@ class CampaignSealTest extends SimulatedCampaignFixture {
     fleet.stopAttempts();
     fleet.reconnectAgent(ledgerNode.agent());
 
-    runCleanNight("tuesday", 5);
+    runCleanCampaign("tuesday", 5);
 
     JsonNode report = readReport(5, "monday", "tuesday", "--require=yes");
     assertThat(listScope(report, "missing_ids")).containsExactly("monday/2");

@@ -107,12 +107,12 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     String campaignId = fixture.readCampaignId("old");
     assertThat(fixture.startCampaign("new", "--resume").awaitExit(2).readStderr())
         .contains("another run", "--id " + campaignId);
-    LossmeterProcess successor = fixture.startCampaign("new", "--id=" + campaignId);
+    LossmeterProcess replacement = fixture.startCampaign("new", "--id=" + campaignId);
     assertThat(old.awaitExit(1).readStderr()).contains("newer coordinator");
     running.finishAttempt(0);
     fleet.awaitControllers(3).get(2).finishAttempt(0);
 
-    successor.awaitExit(3);
+    replacement.awaitExit(3);
     assertThat(fixture.readVerdicts("new"))
         .containsExactly(List.of(LOSS), List.of(ZERO_LOSS), List.of(ZERO_LOSS));
     CampaignResult result = fixture.readVerifiedResult("new");
@@ -191,14 +191,14 @@ class InventoryCampaignTest extends SimulatedCampaignFixture {
     campaign.waitUntil(() -> fixture.readStatus("out").contains(": load"));
 
     fleet.disconnectAgent(original.getAgent());
-    SimulatedController successor = fleet.awaitControllers(2).get(1);
-    successor.finishAttempt(0);
+    SimulatedController replacement = fleet.awaitControllers(2).get(1);
+    replacement.finishAttempt(0);
 
     campaign.awaitExit(0);
-    assertThat(successor.getPlan().controllerGeneration()).isEqualTo(1);
-    assertThat(successor.getPlan().getProcesses(Role.DATABASE))
+    assertThat(replacement.getPlan().controllerGeneration()).isEqualTo(1);
+    assertThat(replacement.getPlan().getProcesses(Role.DATABASE))
         .extracting(ProcessPlan::agent)
-        .doesNotContain(successor.getAgent());
+        .doesNotContain(replacement.getAgent());
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(ZERO_LOSS));
   }
 

@@ -27,7 +27,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   @ValueSource(booleans = {true, false})
   void threeNightsWithAnInterruptedOneAreThreeCampaigns(boolean killed) throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    runCleanNight("monday");
+    runCleanCampaign("monday");
     LossmeterProcess tuesday = startNight("tuesday");
     awaitNextController();
     if (killed) {
@@ -38,7 +38,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
       tuesday.awaitExit(5);
     }
 
-    runUnnamedNight("wednesday");
+    runUnnamedCampaign("wednesday");
     assertThat(fixture.readCampaignId("wednesday"))
         .isNotIn(fixture.readCampaignId("monday"), fixture.readCampaignId("tuesday"));
     String tuesdayId = fixture.readCampaignId("tuesday");
@@ -54,7 +54,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
       assertThat(listScope(readReport(0, arguments), "excluded_ids")).containsExactly(tuesdayId);
     }
 
-    runUnnamedNight("tuesday");
+    runUnnamedCampaign("tuesday");
 
     assertThat(fixture.readVerdicts("tuesday"))
         .containsExactly(List.of(Verdict.INVALID, Verdict.ZERO_LOSS));
@@ -103,7 +103,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
-  void failedMarkerListingDoesNotContinueThePreviousNight() throws Exception {
+  void failedManifestListingDoesNotContinueThePreviousNight() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess monday = startNight("monday");
     awaitNextController();
@@ -123,7 +123,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     assertThat(new CampaignManifestStore(directory.resolve("fleet/agent-0")).listManifests())
         .singleElement()
-        .satisfies(marker -> assertThat(marker.inventory()).isEmpty());
+        .satisfies(manifest -> assertThat(manifest.inventory()).isEmpty());
   }
 
   @Test
@@ -149,7 +149,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   @Test
   void nightKilledBeforeItsFirstResultIsPooledAsPending() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    runCleanNight("monday");
+    runCleanCampaign("monday");
     fixture.startCampaign("template", "--deadline=1s").awaitExit(5);
     String[] report = {"report", "monday", "tuesday", "--bound=96%"};
 
@@ -167,7 +167,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   @Test
   void lostAndFoundDirectoryIsNotPooled() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    runCleanNight("monday");
+    runCleanCampaign("monday");
     Files.createDirectory(directory.resolve("lost+found"));
     String[] report = {"report", "lost+found", "monday", "--bound=96%"};
 
@@ -196,7 +196,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   @Test
   void nightThatLostItsResultFilesIsNotPooled() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
-    runCleanNight("monday");
+    runCleanCampaign("monday");
     LossmeterProcess tuesday = startNight("tuesday");
     awaitNextController().finishAttempt(7);
     tuesday.awaitExit(3);
@@ -241,7 +241,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
   @Test
   void nightThatReachedItsDeadlineAfterALossIsNotContinuedAtItsPath() throws Exception {
-    runNightUntilDeadline("night", 7);
+    runCampaignUntilDeadline("night", 7);
     Files.move(directory.resolve("night"), directory.resolve("archive"));
 
     fixture.startCampaign("night", "--resume", "--deadline=1s").awaitExit(5);
@@ -253,7 +253,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   @ValueSource(booleans = {true, false})
   void nightThatReachedItsDeadlineIsRebuiltAfterALaterNightAtItsPath(boolean outputExists)
       throws Exception {
-    runNightUntilDeadline("disk/night", 7);
+    runCampaignUntilDeadline("disk/night", 7);
     String campaignId = fixture.readCampaignId("disk/night");
     deleteDirectory("disk");
     if (outputExists) {
@@ -285,7 +285,7 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   void agentsKeepSevenSealedNightsAndTheManifestsOfOlderOnes(int lostCount) throws Exception {
     int expectedExitCode = lostCount > 0 ? 3 : 0;
     fixture.writeCampaign(1, 0, LOAD);
-    LossmeterProcess first = startNamedNight("first", "first");
+    LossmeterProcess first = startNamedCampaign("first", "first");
     awaitNextController().finishAttempt(lostCount);
     first.awaitExit(expectedExitCode);
     int copiesPerNight = fleet.countStoredAttempts();
@@ -298,21 +298,21 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
 
     for (int number = 1; number <= 7; number++) {
       assertThat(fleet.countStoredAttempts()).isEqualTo(number * copiesPerNight);
-      runCleanNight("night-" + number, lostCount > 0 ? 5 : 0);
+      runCleanCampaign("night-" + number, lostCount > 0 ? 5 : 0);
     }
 
     assertThat(fleet.countStoredAttempts()).isEqualTo(7 * copiesPerNight);
-    assertThat(startNamedNight("evicted", "first").awaitExit(2).readStderr())
+    assertThat(startNamedCampaign("evicted", "first").awaitExit(2).readStderr())
         .contains(lostCount > 0 ? "lost 7 acknowledged writes" : "was sealed at");
   }
 
-  private void runUnnamedNight(String output) throws IOException {
+  private void runUnnamedCampaign(String output) throws IOException {
     LossmeterProcess campaign = startNight(output);
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(0);
   }
 
-  private void runNightUntilDeadline(String output, int lostCount) throws Exception {
+  private void runCampaignUntilDeadline(String output, int lostCount) throws Exception {
     int expectedExitCode = lostCount > 0 ? 3 : 5;
     fixture.writeCampaign(2, 0, LOAD);
     LossmeterProcess night = startNight(output);

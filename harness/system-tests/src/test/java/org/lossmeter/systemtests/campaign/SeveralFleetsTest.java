@@ -18,9 +18,9 @@ class SeveralFleetsTest extends SimulatedCampaignFixture {
   void fleetsWithTheSameIdAndPlanKeepTheirOwnResults() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     selectAgents(0, 6);
-    runCleanNight("first/night");
+    runCleanCampaign("first/night");
     selectAgents(6, 12);
-    LossmeterProcess second = startNamedNight("second/night", "night");
+    LossmeterProcess second = startNamedCampaign("second/night", "night");
     second.waitUntil(() -> second.readStderr().contains("Starting campaign"));
     SimulatedController controller = awaitNextController();
     copyDirectory("second/night", "backup");
@@ -50,7 +50,7 @@ class SeveralFleetsTest extends SimulatedCampaignFixture {
   void fleetsWithOtherPlansStartTogetherWithTheSameId() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     selectAgents(0, 6);
-    LossmeterProcess first = startNamedNight("first", "night");
+    LossmeterProcess first = startNamedCampaign("first", "night");
     SimulatedController firstController = awaitNextController();
     fixture.writeCampaign(2, 0, LOAD);
     selectAgents(6, 12);
@@ -66,7 +66,7 @@ class SeveralFleetsTest extends SimulatedCampaignFixture {
   void inventoryThatSharesOneAgentIsTheSameFleet() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     selectAgents(0, 6);
-    LossmeterProcess night = startNamedNight("night", "night");
+    LossmeterProcess night = startNamedCampaign("night", "night");
     awaitNextController().finishAttempt(7);
     night.awaitExit(3);
     fleet.restartAgents(/* keepFiles= */ false);

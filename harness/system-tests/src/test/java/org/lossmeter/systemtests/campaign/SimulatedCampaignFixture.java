@@ -39,7 +39,7 @@ abstract class SimulatedCampaignFixture {
   }
 
   /** Runs the nightly command with an ID, which also rebuilds a lost directory. */
-  LossmeterProcess startNamedNight(String output, String campaignId) throws IOException {
+  LossmeterProcess startNamedCampaign(String output, String campaignId) throws IOException {
     return fixture.startCampaign(output, "--deadline=8h", "--id=" + campaignId, "--parallel=1");
   }
 
@@ -48,13 +48,14 @@ abstract class SimulatedCampaignFixture {
     return fixture.startCampaign(output, "--deadline=1s", "--id=" + campaignId);
   }
 
-  void runCleanNight(String output) throws IOException {
-    runCleanNight(output, 0);
+  void runCleanCampaign(String output) throws IOException {
+    runCleanCampaign(output, 0);
   }
 
   /** The night is inconclusive if its agents know of a loss with the same settings. */
-  void runCleanNight(String output, int expectedExitCode) throws IOException {
-    LossmeterProcess campaign = startNamedNight(output, Path.of(output).getFileName().toString());
+  void runCleanCampaign(String output, int expectedExitCode) throws IOException {
+    LossmeterProcess campaign =
+        startNamedCampaign(output, Path.of(output).getFileName().toString());
     awaitNextController().finishAttempt(0);
     campaign.awaitExit(expectedExitCode);
   }

@@ -63,7 +63,7 @@ class HarnessFailureTest {
 
   @Tag("extended")
   @Test
-  void successorControllerFinishesTheTrial() throws Exception {
+  void replacementControllerFinishesTheTrial() throws Exception {
     try (RunningTrial trial = new RunningTrial(directory)) {
       trial.awaitLoad().get("controller").destroyForcibly();
 

@@ -15,7 +15,7 @@ import org.lossmeter.settings.FaultStep;
  * Waits for the failover tool's reaction to the steps so far. An earlier promotion never satisfies
  * a later step.
  */
-final class ReactionWatch {
+final class ReactionMonitor {
   private final TrialContext context;
   private final RoleMonitor monitor;
   private final Duration settleTime;
@@ -32,7 +32,7 @@ final class ReactionWatch {
   /** The promotion that satisfied the last wait step. */
   private long awaitedPromotionMillis;
 
-  ReactionWatch(TrialContext context) {
+  ReactionMonitor(TrialContext context) {
     this.context = context;
     this.monitor = context.monitor();
     this.settleTime = context.getFailoverSettings().settleTime();

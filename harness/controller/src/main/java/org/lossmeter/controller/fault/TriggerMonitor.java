@@ -19,7 +19,7 @@ import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Trigger;
 
 /** Waits for the triggers of one fault's steps. It sees only what clients and probes see. */
-final class TriggerWatch {
+final class TriggerMonitor {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(10);
 
   private final TrialContext context;
@@ -34,7 +34,7 @@ final class TriggerWatch {
   private @Nullable Position rejoinPosition;
   private CompletableFuture<Void> probe = Futures.createCompleted();
 
-  TriggerWatch(TrialContext context, String firstPrimary) {
+  TriggerMonitor(TrialContext context, String firstPrimary) {
     this.context = context;
     this.monitor = context.monitor();
     this.firstPrimary = firstPrimary;

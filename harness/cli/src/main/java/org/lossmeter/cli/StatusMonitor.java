@@ -11,7 +11,7 @@ import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.report.status.StatusView;
 
 /** Prints a campaign's status again whenever it changes, until the campaign has no coordinator. */
-record StatusWatch(StatusSource source, boolean json) {
+record StatusMonitor(StatusSource source, boolean json) {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 

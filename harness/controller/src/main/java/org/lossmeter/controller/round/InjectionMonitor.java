@@ -21,7 +21,7 @@ import org.lossmeter.settings.FaultStep;
  * Observes the machines of the primary and the targets at each injection. It never delays one,
  * because a trigger may aim at a single ack.
  */
-final class InjectionWatch {
+final class InjectionMonitor {
 
   /** Most steps are confirmed within this time, and need no probe. */
   private static final Duration PROBE_DELAY = Duration.ofMillis(100);
@@ -34,7 +34,7 @@ final class InjectionWatch {
   private LoadObservation marked = LoadObservation.ZERO;
   private boolean injected;
 
-  InjectionWatch(TrialContext context) {
+  InjectionMonitor(TrialContext context) {
     this.context = context;
   }
 
@@ -46,7 +46,7 @@ final class InjectionWatch {
   /**
    * Must run when {@code step} is sent, which a trigger or a slow worker delays after its marker.
    */
-  void watchInjection(
+  void monitorInjection(
       FaultStep step, List<StepObservation> begunSteps, CompletableFuture<?> confirmation) {
     if (!step.describeAction().injectsFault()) {
       return;
@@ -62,7 +62,7 @@ final class InjectionWatch {
                   target ->
                       earlierSteps.stream().noneMatch(earlier -> mayAffectProcess(earlier, target)))
               .toList();
-      watchDelivery(
+      monitorDelivery(
           step, newTargets, !injected, measurePauseMillis(newTargets, earlierSteps), confirmation);
     }
     injected = true;
@@ -85,7 +85,7 @@ final class InjectionWatch {
       return 0;
     }
     long silenceMillis =
-        listWatchedProcesses(primary, targets).stream()
+        listMonitoredProcesses(primary, targets).stream()
             .filter(history.listNodes()::contains)
             .mapToLong(node -> marked.millis() - context.monitor().getLastReplyMillis(node))
             .reduce(0, Math::max);
@@ -97,7 +97,7 @@ final class InjectionWatch {
    * Returns the processes whose pause can both delay a step on {@code targets} and stop the acks of
    * {@code primary}, as that of a synchronous replica does.
    */
-  private static List<String> listWatchedProcesses(String primary, List<String> targets) {
+  private static List<String> listMonitoredProcesses(String primary, List<String> targets) {
     return targets.contains(primary)
         ? List.of(primary)
         : Stream.concat(Stream.of(primary), targets.stream()).toList();
@@ -116,7 +116,7 @@ final class InjectionWatch {
   }
 
   /** A late confirmation alone shows no pause, because a shutdown or a power cut takes its time. */
-  private void watchDelivery(
+  private void monitorDelivery(
       FaultStep step,
       List<String> targets,
       boolean first,
@@ -151,7 +151,8 @@ final class InjectionWatch {
           .monitor()
           .getHistory()
           .findLastPrimary(startMillis)
-          .map(primary -> context.agents().getHosts(listWatchedProcesses(primary.node(), targets)))
+          .map(
+              primary -> context.agents().getHosts(listMonitoredProcesses(primary.node(), targets)))
           .map(agents -> Futures.awaitAll(agents.stream().map(AgentPort::readUptime)))
           .ifPresent(replies -> replies.thenRun(() -> response.complete(null)));
     }

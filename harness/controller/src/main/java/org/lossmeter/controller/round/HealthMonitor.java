@@ -18,7 +18,7 @@ import org.lossmeter.rules.trial.LoadRules;
 import org.lossmeter.settings.FailoverSettings;
 
 /** Detects that a trial is degraded before its fault, so that it can end and queue again. */
-final class HealthWatch {
+final class HealthMonitor {
   private static final Duration LOAD_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLUSTER_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
@@ -38,15 +38,15 @@ final class HealthWatch {
   private final List<LoadObservation> history = new ArrayList<>();
   private boolean stopped;
 
-  HealthWatch(TrialContext context, String primary, boolean firstRound) {
+  HealthMonitor(TrialContext context, String primary, boolean firstRound) {
     this.context = context;
     this.primary = primary;
     this.firstRound = firstRound;
   }
 
   /**
-   * Checks the trial until {@link #stopWatching}, and completes if it is degraded. The result lacks
-   * what the role history and the counters show.
+   * Checks the trial until {@link #stopMonitoring}, and completes if it is degraded. The result
+   * lacks what the role history and the counters show.
    */
   CompletableFuture<List<UnplannedFault>> awaitDegradation() {
     repeatCheck(
@@ -58,7 +58,7 @@ final class HealthWatch {
     return degradation;
   }
 
-  void stopWatching() {
+  void stopMonitoring() {
     stopped = true;
   }
 

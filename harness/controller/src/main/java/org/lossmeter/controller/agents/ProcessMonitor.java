@@ -32,7 +32,7 @@ import org.lossmeter.settings.Role;
  * Polls every agent, which also keeps it from stopping the attempt, and turns the replies into
  * timed {@link UnplannedFault}s. Each agent has its own loop, so a silent one delays no other.
  */
-public final class ProcessWatch {
+public final class ProcessMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
   private final AttemptPlan plan;
@@ -56,14 +56,17 @@ public final class ProcessWatch {
     }
   }
 
-  /** The faults since the previous checkpoint, and the state from which a successor continues. */
+  /**
+   * The faults since the previous checkpoint, and the state from which a replacement controller
+   * continues.
+   */
   record Checkpoint(
       List<UnplannedFault> faults,
       Map<String, Sample> samples,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           List<ControllerMoves.Move> moves) {}
 
-  public ProcessWatch(
+  public ProcessMonitor(
       AttemptPlan plan, AgentGroup agents, Timers timers, LoadClock clock, ControllerLog log) {
     this.plan = plan;
     this.agents = agents;

@@ -10,7 +10,7 @@ import org.lossmeter.controller.async.Futures;
  * Waits for a database node that was restarted at {@code restartMillis}. A server opens its port
  * before its crash recovery, after which it may be writable.
  */
-record RecoveryWatch(TrialContext context, String node, long restartMillis) {
+record RecoveryMonitor(TrialContext context, String node, long restartMillis) {
   /**
    * Fails unless the node reports its role, exits or is stopped by its tool within {@code
    * failover.deadline}.
@@ -29,7 +29,7 @@ record RecoveryWatch(TrialContext context, String node, long restartMillis) {
       return Futures.createCompleted();
     }
     return context
-        .processWatch()
+        .processMonitor()
         .pollProcesses(List.of(node))
         .thenCompose(
             statuses ->

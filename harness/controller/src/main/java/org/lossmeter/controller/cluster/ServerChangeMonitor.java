@@ -17,7 +17,7 @@ import org.lossmeter.recording.observation.ServerObservation;
  * Keeps each node's first description that differs from the one at set-up, because a fault can end
  * the node or revert the change before the final read.
  */
-public final class ServerChangeWatch {
+public final class ServerChangeMonitor {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterPort cluster;
@@ -27,7 +27,7 @@ public final class ServerChangeWatch {
   private List<ServerObservation> baseline = List.of();
   private CompletableFuture<Void> pendingChecks = Futures.createCompleted();
 
-  public ServerChangeWatch(ClusterPort cluster, Timers timers, ControllerLog log) {
+  public ServerChangeMonitor(ClusterPort cluster, Timers timers, ControllerLog log) {
     this.cluster = cluster;
     this.timers = timers;
     this.log = log;
