@@ -140,6 +140,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The length of a round on real servers](round-length.md)
 - [The SQL workers' CPU time per commit](sql-client-cpu.md)
 - [CPU and memory against 0.3.0](cpu-against-0.3.0.md)
+- [Measurements that later ones replaced](earlier-measurements.md)
 
 ## Checking lossmeter itself
 
