@@ -41,7 +41,7 @@ simulation does not prove a miss in a real night.
   not count that as a catch. I foresaw the failed read for `checkpoint-records-log-end` and kept it as an example.
 - Two gaps in the schedules remained: a partition between the replicas before a promotion, and slow disks on all nodes
   before a power cut. Steps written for each lost writes in their first trial. I did not add them to the presets, because
-  the presets' 300-round measurements would have needed repeating, and the budget was spent.
+  the presets' 300-round measurements would have needed repeating.
 
 ## Adding the two missing variants
 

@@ -130,7 +130,7 @@ the bounds of the controller's stop (52059cec), and the survivor's link stall (d
 | `PatroniCasesTest` (77043b2f, bd59d2f9); fcf94e33, 252bdb2c, 3fe52400 | Stricter. The set-up moved into a helper, and the rest only adds assertions |
 | `EFFECT_LASTS_UNTIL_REACTION` (seed 5,021,966) | Narrowly weaker: it skipped an early end in one round if the step failed in the last. The exemption now needs a step that was never applied; that version had no second check |
 | `PatroniAccessTest` (c883fba3) | As strict. It sends no body and still requires exactly 401, which an authorized request cannot get |
-| `isEndOfEarlierStall` (c7da88e7, 611f676a) | Weaker in c7da88e7 for a step's own early end, if that run and a later one were unconfirmed. 611f676a closed that, but failed seed 5,021,966. The reviewer then limited it to the runs on the same node |
+| `isEndOfEarlierStall` (c7da88e7, 611f676a) | Weaker in c7da88e7 for a step's own early end, if that run and a later one were unconfirmed. 611f676a closed that, but failed seed 5,021,966. The reviewing model then limited it to the runs on the same node |
 | `RoundLoss.listLackedAcks` (035617e9) | Weaker for the acks of a deposed primary that restarted in its old term: results and findings may call them lost, as C23 requires. Stricter on the upper bounds, which must cover them |
 | `FailureHistory.hitsOnlyLedger` (035617e9) | Weaker for a failed ledger machine to which the controller had moved: it may now excuse the attempt. The manual protects only a machine with nothing but a ledger minority |
 | Oracle's `ClassificationCheck` (ec3074a3, 1ec7a63f) | Weaker, and restored. It accepted `unknown-node` in every trial, although the oracle runs no endpoint |

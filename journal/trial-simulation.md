@@ -77,7 +77,7 @@ need exact times, and states that the production nodes never reach.
 
 ## Review of the relaxed checks
 
-A second engineer compared each relaxation with the design, and diagnosed the failures of the first 100,000 seeds.
+A second model compared each relaxation with the design, and diagnosed the failures of the first 100,000 seeds.
 
 | Relaxation | Decision |
 |---|---|

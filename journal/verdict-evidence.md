@@ -46,4 +46,4 @@ file that only wants to be quick, so it is raised to the default, which the reco
 
 Under an external manager a hook may be the failover tool itself, so at first any later change counted as its effect.
 That credited a hook that did nothing with the tool's reaction to an earlier kill. A promotion now counts only if it
-precedes the hook's return. The first fix still credited a repoint after the promotion, which a second reader found.
+precedes the hook's return. The first fix still credited a repoint after the promotion, which a second model found.

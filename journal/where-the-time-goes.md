@@ -103,7 +103,7 @@ Of the 97 inconclusive rounds in the 288 last attempts, 51 were among their firs
 ## Two repeats on `f5cdc453`
 
 After the first two changes, 24 full-size trials with the controls ran on 14 three-core machines and three ledger machines with two cores each, with one
-agent per machine and the default admission. This is a twelfth of the night, because the budget did not allow a second whole one.
+agent per machine and the default admission. This is a twelfth of the night, because a second whole one would have cost too many core-hours.
 
 | | `e77c9385` | `f5cdc453` |
 |---|---|---|
