@@ -37,6 +37,9 @@ import org.lossmeter.settings.TrialSettings;
 final class ReplicaRewind implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** A commit of the application that is in progress can make one comparison fail. */
+  private static final int MAX_COMPARISONS = 10;
+
   private final RestoreRequest request;
   private final MysqlClusterAdmin admin;
   private final Flavor flavor;
@@ -116,9 +119,25 @@ final class ReplicaRewind implements AutoCloseable {
       String restoredRows = index.takeCursor(node, cursor.rows());
       pool.runUpdate(node, TIMEOUT, session -> NodeControl.storeRestoreEnd(session, restoredRows));
     }
-    return skipping
-        || application == null
-        || (differences.isEmpty() && hasApplicationRows(application));
+    if (application == null) {
+      return true;
+    }
+    if (skipping) {
+      requireApplicationRows(application);
+    }
+    return skipping || (differences.isEmpty() && hasApplicationRows(application));
+  }
+
+  /** A later round would count each row that the copy omitted as a lost write. */
+  private void requireApplicationRows(ApplicationSql sql) throws IOException {
+    for (int count = 0; count < MAX_COMPARISONS; count++) {
+      if (hasApplicationRows(sql)) {
+        return;
+      }
+    }
+    throw new IOException(
+        "applications.%s.read returns different rows on %s and %s after the copy of the application's tables"
+            .formatted(sql.application().name(), node, primary));
   }
 
   /** Compares the rows of the application's {@code read} as {@link #findDifferences} does. */

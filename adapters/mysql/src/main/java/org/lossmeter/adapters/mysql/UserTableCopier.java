@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapters.sql.AccountTable;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
@@ -20,7 +21,7 @@ import org.lossmeter.adapters.sql.SqlSessionPool;
 /**
  * Replaces the user's tables on a node with those of the primary, outside the binary log. A node
  * that skips to the primary's GTIDs needs exactly the rows of those GTIDs, because nothing can
- * compare or repair the user's rows afterwards.
+ * repair the user's rows afterwards. The history of a system-versioned table is not copied.
  */
 record UserTableCopier(SqlConnector connector, String attemptId, String primary, String node) {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -31,6 +32,9 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
 
   private static final String SESSION_SQL =
       "SET SESSION sql_log_bin = 0, foreign_key_checks = 0, time_zone = '+00:00', sql_mode = 'NO_AUTO_VALUE_ON_ZERO'";
+
+  /** Any other table is outside the snapshot, so it is copied while the lock is held. */
+  private static final String HAS_SNAPSHOTS = "engine <=> 'InnoDB' AND table_type <> 'SEQUENCE'";
 
   private record Table(String schema, String name) {
     String quoteName() {
@@ -49,9 +53,12 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       SqlSession lock = new SqlSession(lockConnection);
       SqlSession source = new SqlSession(sourceConnection);
       SqlSession destination = new SqlSession(destinationConnection);
+      lock.executeStatement(SESSION_SQL);
       source.executeStatement(SESSION_SQL);
       destination.executeStatement(SESSION_SQL);
-      List<Table> tables = listTables(source);
+      List<Table> lockedTables = listTables(source, "NOT (" + HAS_SNAPSHOTS + ")");
+      List<Table> snapshotTables = listTables(source, HAS_SNAPSHOTS);
+      List<Table> tables = Stream.concat(lockedTables.stream(), snapshotTables.stream()).toList();
 
       // The lock waits for each transaction that changed one of the tables, and holds back new
       // ones.
@@ -64,9 +71,12 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       }
       source.executeStatement("START TRANSACTION WITH CONSISTENT SNAPSHOT");
       String gtids = gtidQuery.runQuery(lock);
+      for (Table table : lockedTables) {
+        copyTable(lock, destination, table);
+      }
       lock.executeStatement("UNLOCK TABLES");
 
-      for (Table table : tables) {
+      for (Table table : snapshotTables) {
         copyTable(source, destination, table);
       }
       return gtids;
@@ -78,15 +88,18 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
     }
   }
 
-  private List<Table> listTables(SqlSession source) throws SQLException {
+  /** Sequences come first, because a column's default can name one. */
+  private List<Table> listTables(SqlSession source, String condition) throws SQLException {
     List<Table> tables = new ArrayList<>();
     for (SqlRow row :
         source.queryRows(
             """
             SELECT table_schema AS owner, table_name AS name FROM information_schema.tables
-            WHERE table_type = 'BASE TABLE' AND table_schema NOT IN ('mysql', 'sys', 'performance_schema')
-              AND NOT (table_schema = ? AND table_name IN (?, ?, 'node_control', 'restored_rows'))
-            """,
+            WHERE table_type NOT LIKE '%%VIEW' AND table_schema NOT IN ('mysql', 'sys', 'performance_schema')
+              AND NOT (table_schema = ? AND table_name IN (?, ?, 'node_control', 'restored_rows')) AND %s
+            ORDER BY table_type <> 'SEQUENCE'
+            """
+                .formatted(condition),
             NodeSchema.DATABASE,
             ProbeTable.forAttempt(attemptId).name(),
             AccountTable.forAttempt(attemptId).name())) {

@@ -1,21 +1,31 @@
 package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Polling;
 
 @Tag("extended")
 class UserTableCopierTest {
@@ -52,16 +62,110 @@ class UserTableCopierTest {
         statement.execute(sql);
       }
 
-      assertThat(
-              new UserTableCopier(
-                      connector, cluster.getContext().plan().attemptId(), NODE_1, NODE_2)
-                  .copyTables(session -> "GTIDs"))
-          .isEqualTo("GTIDs");
+      assertThat(createCopier().copyTables(session -> "GTIDs")).isEqualTo("GTIDs");
       SqlSession copy = new SqlSession(replica);
       assertThat(copy.queryRows(ROWS_QUERY))
           .hasSize(2)
           .isEqualTo(new SqlSession(primary).queryRows(ROWS_QUERY));
       assertThat(copy.queryRows("SHOW TRIGGERS FROM shop")).hasSize(1);
     }
+  }
+
+  /** The write that waits for the copy's lock is after the snapshot, so it must not be copied. */
+  @ParameterizedTest
+  @CsvSource({"mariadb, Aria", "mysql, MyISAM"})
+  void copiesANonTransactionalTableAsOfTheSnapshot(
+      String type, String engine, @TempDir Path directory) throws Exception {
+    cluster.startCluster(
+        directory, type, "database.nodes=2", "fault.type=none", "replication.mode=async");
+    executeUnlogged(
+        "CREATE DATABASE shop",
+        "CREATE TABLE shop.orders (id INT PRIMARY KEY) ENGINE=" + engine,
+        "CREATE TRIGGER shop.keep_id BEFORE INSERT ON shop.orders FOR EACH ROW SET NEW.id = NEW.id",
+        "INSERT INTO shop.orders VALUES (1)");
+    FutureTask<?> laterWrite =
+        new FutureTask<>(
+            () -> {
+              executeUnlogged("INSERT INTO shop.orders VALUES (2)");
+              return "";
+            });
+    String waitingQuery =
+        "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'INSERT INTO shop%'";
+
+    createCopier()
+        .copyTables(
+            session -> {
+              new Thread(laterWrite).start();
+              Polling.awaitCondition(
+                  "the later write",
+                  ServerCluster.TIMEOUT,
+                  SQLException::new,
+                  () -> session.queryText(waitingQuery).equals("1"));
+              return "GTIDs";
+            });
+
+    laterWrite.get();
+    assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT SUM(id) FROM shop.orders"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void rewindCopiesVersionedTablesAndFailsIfTheReadStillDiffers(@TempDir Path directory)
+      throws IOException {
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            """
+            applications:
+              shop:
+                command: [cat]
+                setup:
+                  - CREATE SEQUENCE IF NOT EXISTS ids NOCACHE
+                  - CREATE TABLE IF NOT EXISTS orders (id INT PRIMARY KEY DEFAULT NEXTVAL(ids), client_id INT) WITH SYSTEM VERSIONING
+                read: SELECT client_id, id FROM orders FOR SYSTEM_TIME ALL
+            """);
+    cluster.startConfiguredCluster(
+        directory,
+        localFile,
+        "mariadb",
+        "database.nodes=2",
+        "fault.type=none",
+        "replication.mode=async",
+        "load.application=shop");
+    executeUnlogged(
+        "CREATE SEQUENCE IF NOT EXISTS ids NOCACHE",
+        "CREATE TABLE IF NOT EXISTS orders (id INT PRIMARY KEY DEFAULT NEXTVAL(ids), client_id INT) WITH SYSTEM VERSIONING",
+        "INSERT INTO orders (client_id) VALUES (5), (5)");
+    MysqlStatements.executeStatements(cluster, NODE_2, "STOP REPLICA");
+
+    cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR);
+
+    assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT COUNT(*) FROM orders"))
+        .isEqualTo("2");
+    assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT next_not_cached_value FROM ids"))
+        .isEqualTo("3");
+
+    // The deleted row remains only in the history, which is not copied.
+    executeUnlogged("DELETE FROM orders WHERE id = 1");
+    MysqlStatements.executeStatements(cluster, NODE_2, "STOP REPLICA");
+
+    assertThatThrownBy(() -> cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR))
+        .hasMessageContaining("applications.shop.read returns different rows on database-2");
+  }
+
+  private UserTableCopier createCopier() {
+    return new UserTableCopier(
+        MysqlConnector.forReads(cluster.getContext()),
+        cluster.getContext().plan().attemptId(),
+        NODE_1,
+        NODE_2);
+  }
+
+  private void executeUnlogged(String... statements) throws IOException {
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_1,
+        Stream.concat(Stream.of("SET SESSION sql_log_bin = 0"), Stream.of(statements))
+            .toArray(String[]::new));
   }
 }
