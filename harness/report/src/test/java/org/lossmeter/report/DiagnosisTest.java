@@ -482,6 +482,8 @@ class DiagnosisTest {
     addPossibleCause(LossMechanism.NO_REPLICA_WAIT);
     addAcks(OLD, 12_000, 12_010, "after_cancel", "5");
     assertThat(findMechanisms("replication.fallback_timeout=10s")).isEqualTo("no_replica_wait");
+    // A server that falls back only without replicas is recorded with this timeout.
+    assertThat(findMechanisms("replication.fallback_timeout=1ms")).isEqualTo("no_replica_wait");
 
     addPossibleCause(LossMechanism.CANCELLED_COMMIT);
     assertThat(findMechanisms("replication.fallback_timeout=10s")).isEqualTo("cancelled_commit");

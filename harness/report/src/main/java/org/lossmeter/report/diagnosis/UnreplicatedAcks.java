@@ -32,6 +32,9 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
   /** Covers a step's injection, and replies that were already under way. */
   private static final long IN_FLIGHT_MILLIS = 300;
 
+  /** The recorded timeout of a server that never times out, but waits for no absent replica. */
+  private static final long NO_REPLICA_FALLBACK_MILLIS = 1;
+
   /** Covers the intervals at which a server's status and log are polled. */
   static final long POLL_DELAY_MILLIS = 700;
 
@@ -202,6 +205,7 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
   }
 
   private Optional<LossCause> findNoReplicaWait() {
+    long timeoutMillis = readFallbackMillis();
     boolean ackedBeforeTimeout =
         round.findIsolation(node).stream()
             .anyMatch(
@@ -211,7 +215,9 @@ record UnreplicatedAcks(RoundFacts round, String node, RoleObservation successor
                         .findLastAck(
                             node,
                             millis + IN_FLIGHT_MILLIS,
-                            millis + readFallbackMillis() - IN_FLIGHT_MILLIS)
+                            timeoutMillis == NO_REPLICA_FALLBACK_MILLIS
+                                ? successor.millis()
+                                : millis + timeoutMillis - IN_FLIGHT_MILLIS)
                         .isPresent());
     return round
         .findAdapterCause(LossMechanism.NO_REPLICA_WAIT, node)
