@@ -309,6 +309,20 @@ class ConfigurationInspectorTest {
   }
 
   @Test
+  void zeroSyncPriorityIsNeverIgnored() throws IOException {
+    String content = "bootstrap: {dcs: {synchronous_mode: true}};tags: {sync_priority: 0}";
+    String description;
+    try {
+      description = inspectFile("a.yml", content).origin();
+    } catch (UsageException e) {
+      description = e.getMessage();
+    }
+
+    // A Patroni that knows the tag reads it as nosync. An older one is refused.
+    assertThat(description).contains("nosync");
+  }
+
+  @Test
   void quorumModeDependsOnThePatroniVersion() throws IOException {
     String content = "bootstrap: {dcs: {synchronous_mode: quorum}}";
     Path program = ServerPrograms.findTool(PatroniTool.PATRONI, LocalConfiguration.load(null));
