@@ -23,8 +23,13 @@ Extra acks could hide idle time in the two rules that convert acks to millisecon
 
 A review found a third such rule. The window's share of 90% acks is a total, so a primary that took four times the schedule for 3 s, and a twentieth of it for the
 last 2 s, got `zero_loss`, although its replicas had caught up. The window now counts the backlog that a load without extra writes would have had at its end.
-A cap on each sample was rejected there, because a short stall from which the primary recovers would make a round inconclusive. The samples cover only
-the last 2 s of the window, and merge while at least half of the schedule is acknowledged, so a rate between 50% and 90% can still pass.
+A cap on each sample was rejected there, because a short stall from which the primary recovers would make a round inconclusive.
+
+That left a false `zero_loss`, because the samples covered only the last 2 s of the window, and merged while at least half of the schedule was acknowledged.
+After 3 s at the limit and 2 s at 60% of the schedule, they showed 1 missing ack instead of about 800, where a fixed rate gives `insufficient_acks`. Under a
+saturating load they now cover the whole window, and a period below the schedule never merges with one that meets it, so the backlog is exact to one period.
+
+No rule compares the acks with the primary's limit, which is unknown. A `zero_loss` therefore proves the scheduled rate, and the report states the rate reached.
 
 A connection's queue of 48 KiB takes longer than `load.timeout` on a slow server. A limit on the oldest write's age would still admit a burst
 that takes seconds, so each connection has a window that follows its latency.

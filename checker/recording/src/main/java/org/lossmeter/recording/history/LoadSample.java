@@ -64,6 +64,11 @@ public record LoadSample(
         && (next.scheduled < MIN_WRITE_COUNT || lacksMostAcks() == next.lacksMostAcks());
   }
 
+  /** Returns whether fewer acks arrived than the schedule expects. */
+  public boolean lacksAcks() {
+    return countAcks() < scheduled - stalled;
+  }
+
   private boolean lacksMostAcks() {
     return 2 * countAcks() < scheduled - stalled;
   }

@@ -34,6 +34,9 @@ public record RoundSamples(
   /** How long before a round's first injection its samples begin. */
   public static final long LEAD_MILLIS = 2_000;
 
+  /** The same for a saturating load, whose samples must cover the longest window of acks. */
+  public static final long SATURATING_LEAD_MILLIS = 6_000;
+
   public static final RoundSamples NONE =
       new RoundSamples(0, List.of(), List.of(), List.of(), Map.of(), null);
 

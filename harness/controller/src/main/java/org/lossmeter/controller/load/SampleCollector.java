@@ -60,7 +60,11 @@ public final class SampleCollector {
   /** Polls until {@link #finishCollection}. The first injection is at {@code injectionMillis}. */
   public SampleCollector(TrialContext context, long injectionMillis) {
     this.context = context;
-    this.startMillis = injectionMillis - RoundSamples.LEAD_MILLIS;
+    this.startMillis =
+        injectionMillis
+            - (context.plan().settings().load().isSaturating()
+                ? RoundSamples.SATURATING_LEAD_MILLIS
+                : RoundSamples.LEAD_MILLIS);
     context
         .timers()
         .repeatInBackground(

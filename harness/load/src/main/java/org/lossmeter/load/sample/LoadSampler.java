@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.load.WorkerSamples;
 import org.lossmeter.recording.history.LoadSample;
+import org.lossmeter.settings.LoadSettings;
 
 /**
  * Samples one worker's load, and probes the nodes whose acks are missing. It retains the samples,
@@ -28,6 +29,7 @@ public final class LoadSampler {
 
   private final String worker;
   private final int incarnation;
+  private final boolean saturating;
   private final Supplier<LoadState> stateSource;
   private final LongSupplier clockMillis;
   private final AdmissionProber prober;
@@ -39,15 +41,16 @@ public final class LoadSampler {
   public LoadSampler(
       String worker,
       int incarnation,
-      long loadTimeoutMillis,
+      LoadSettings load,
       Function<String, AdmissionProbe> probeFactory,
       Supplier<LoadState> stateSource,
       LongSupplier clockMillis) {
     this.stateSource = stateSource;
     this.clockMillis = clockMillis;
     this.worker = worker;
+    this.saturating = load.isSaturating();
     this.incarnation = incarnation;
-    this.prober = new AdmissionProber(worker, loadTimeoutMillis, probeFactory, clockMillis);
+    this.prober = new AdmissionProber(worker, load.timeout().toMillis(), probeFactory, clockMillis);
     this.previousMillis = clockMillis.getAsLong();
   }
 
@@ -101,11 +104,16 @@ public final class LoadSampler {
   }
 
   private void addSample(LoadSample sample) {
-    if (!samples.isEmpty() && samples.getLast().isContinuedBy(sample)) {
+    if (!samples.isEmpty() && canMerge(samples.getLast(), sample)) {
       samples.add(samples.removeLast().extendBy(sample));
     } else if (sample.startMillis() < sample.endMillis()) {
       samples.add(sample);
     }
+  }
+
+  /** In one sample, the acks of extra writes would hide a shortfall in another of its periods. */
+  private boolean canMerge(LoadSample last, LoadSample next) {
+    return last.isContinuedBy(next) && (!saturating || last.lacksAcks() == next.lacksAcks());
   }
 
   /** See {@link org.lossmeter.load.WorkerApi#listSamples}. */

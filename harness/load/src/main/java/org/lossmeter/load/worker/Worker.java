@@ -144,7 +144,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         new LoadSampler(
             configuration.name(),
             incarnation,
-            load.timeout().toMillis(),
+            load,
             route -> writeClient.createProbe(route, loop),
             this::readLoadState,
             () -> TimeUnit.MICROSECONDS.toMillis(readClockMicros()));

@@ -68,6 +68,24 @@ class SaturationTest {
     assertThat(simulated.getStatus().offeredSlots()).isEqualTo(slots.sent());
   }
 
+  /** The primary keeps up with the limit for 3 s, and then with 60% of the schedule for 2 s. */
+  @Test
+  void extraAcksAreNotAveragedWithALaterShortfall() {
+    startWindow();
+    simulated.runTicks(3_000);
+    simulated.databaseReplies = false;
+    for (int index = 0; index < 2_000 * 6 / 10; index++) {
+      simulated.runTicks(index % 3 == 0 ? 1 : 2);
+      simulated.database.connections.get(index % 10).sendReply(Outcome.ACKNOWLEDGED);
+    }
+
+    long missingCount =
+        simulated.worker.listSamples(60_000, true).join().loadSamples().stream()
+            .mapToLong(sample -> Math.max(0, sample.scheduled() - sample.countAcks()))
+            .sum();
+    assertThat(missingCount).isBetween(700L, 810L);
+  }
+
   @Test
   void stopRecordsTheOutcomeOfEveryExtraWrite() throws IOException {
     startWindow();

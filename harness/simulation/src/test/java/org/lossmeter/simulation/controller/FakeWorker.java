@@ -93,12 +93,7 @@ final class FakeWorker implements WorkerApi {
     this.replication = settings.replication();
     this.sampler =
         new LoadSampler(
-            "worker-1",
-            1,
-            load.timeout().toMillis(),
-            this::createProbe,
-            this::readLoadState,
-            simulator::getNowMillis);
+            "worker-1", 1, load, this::createProbe, this::readLoadState, simulator::getNowMillis);
   }
 
   /** Forgets the position in the load, as a new process does. */

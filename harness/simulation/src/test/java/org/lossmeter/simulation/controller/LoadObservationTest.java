@@ -33,6 +33,19 @@ class LoadObservationTest {
   }
 
   @Test
+  void samplesOfASaturatingLoadCoverTheWholeWindow() {
+    FakeTrial trial = new FakeTrial("load.max_rate=4000");
+    trial.electAt(13_000, "database-2", 2);
+    // A stop ends a sample, so that no later one reaches back to the window's start.
+    stopWorker(trial, 6_000, 6_400);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.samples().loadSamples().get(0).startMillis())
+        .isLessThanOrEqualTo(round.windowStart().millis());
+  }
+
+  @Test
   void windowEndsAtTheFirstInjectionAfterLeadingWaits() {
     FakeTrial trial =
         new FakeTrial(

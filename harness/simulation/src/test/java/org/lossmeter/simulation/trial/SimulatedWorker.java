@@ -84,7 +84,7 @@ final class SimulatedWorker implements WorkerApi {
         new LoadSampler(
             plan.name(),
             incarnation,
-            load.timeout().toMillis(),
+            load,
             node -> new SimulatedProbe(environment, plan.name(), process, node),
             this::readLoadState,
             () -> process.readClockNanos() / Simulator.MILLISECOND);
