@@ -25,8 +25,9 @@ The agent talks to each node over a channel of the host's standard input and out
 only when the host has confirmed that its threads have ended, or when the host has died, so two incarnations never share a file. A host that does not
 confirm within 20 s is killed. The last node ends with its host, which makes a single trial behave as before.
 
-An uncaught exception halts the whole host, because a node with inconsistent state must not vote while it closes. The price: a bug that one attempt
-triggers on a majority of its nodes can make its neighbours invalid. It cannot change their counts.
+At first, an uncaught exception halted the whole host, because a node with inconsistent state must not vote while it closes. A bug that one attempt
+triggered on a majority of its nodes could then make up to 31 neighbours invalid. Every call into a node passes `FailFast` on the node's one event loop, so that class
+now drops all calls after the first exception, and the host closes only that node, which the agent restarts. An `Error` still halts the host, because the nodes share one heap.
 
 ## Result
 

@@ -59,7 +59,7 @@ public final class LineMultiplexer {
     Channel channel = new Channel(id);
     channels.put(id, channel);
     if (inputEnded) {
-      channel.receivedLines.add(END_OF_INPUT);
+      channel.endInput();
     }
     return channel;
   }
@@ -76,7 +76,7 @@ public final class LineMultiplexer {
       }
     } finally {
       inputEnded = true;
-      channels.values().forEach(channel -> channel.receivedLines.add(END_OF_INPUT));
+      channels.values().forEach(Channel::endInput);
     }
   }
 
@@ -97,7 +97,7 @@ public final class LineMultiplexer {
       }
       channel.receivedLines.add((text.substring(1) + "\n").getBytes(UTF_8));
     } else if (channel != null) {
-      channel.receivedLines.add(END_OF_INPUT);
+      channel.endInput();
       channel.peerClose.complete(null);
     }
   }
@@ -133,6 +133,11 @@ public final class LineMultiplexer {
 
     public InputStream getInput() {
       return channelInput;
+    }
+
+    /** Ends the input after the lines that have arrived. May be called from any thread. */
+    public void endInput() {
+      receivedLines.add(END_OF_INPUT);
     }
 
     /** Sends each complete line. After a close, it discards them. */

@@ -22,18 +22,26 @@ import org.lossmeter.settings.ProcessConfiguration;
  * The channel's first line is a {@link Launch}. The agent closes the channel to end the instance,
  * and the host closes it once the instance has no effect any more.
  *
- * <p>An instance that cannot start ends alone. Any later failure halts the host, as does the end of
- * its standard input.
+ * <p>An instance ends alone if it cannot start, or after an uncaught exception in one of its
+ * threads. An {@link Error}, an instance that cannot close, and the end of the standard input halt
+ * the host.
  */
 public final class RoleHost {
   /** The threads that an instance starts inherit its log. */
   private static final ThreadLocal<@Nullable OutputStream> INSTANCE_LOG =
       new InheritableThreadLocal<>();
 
+  /** They also inherit its channel. */
+  private static final ThreadLocal<LineMultiplexer.@Nullable Channel> INSTANCE_CHANNEL =
+      new InheritableThreadLocal<>();
+
   /** The paths of an instance's {@link ProcessConfiguration} and log. */
   public record Launch(String configurationFile, String logFile) {}
 
-  /** A running role. After {@link #close} has returned, it uses no socket or file. */
+  /**
+   * A running role. After {@link #close} has returned, it uses no socket or file. Between an
+   * uncaught exception and that call, it must not act on state that the exception may have damaged.
+   */
   public interface Instance extends AutoCloseable {
     CompletableFuture<Void> awaitReady();
 
@@ -50,7 +58,7 @@ public final class RoleHost {
 
   /** Serves the agent and never returns. */
   public static void run(InstanceFactory factory) throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler(RoleProcess::haltAfterFailure);
+    Thread.setDefaultUncaughtExceptionHandler(RoleHost::handleFailure);
     LineMultiplexer multiplexer = new LineMultiplexer(System.out);
     NettyPreloader.startPreloading();
     PrintStream log = new PrintStream(new InstanceLogs(), true, UTF_8);
@@ -62,11 +70,27 @@ public final class RoleHost {
     Runtime.getRuntime().halt(0);
   }
 
+  /** Runs on the failed thread. An {@link Error}, such as a full heap, concerns every instance. */
+  private static void handleFailure(Thread thread, Throwable failure) {
+    LineMultiplexer.Channel channel = INSTANCE_CHANNEL.get();
+    if (channel == null || failure instanceof Error) {
+      RoleProcess.haltAfterFailure(thread, failure);
+      return;
+    }
+    try {
+      System.err.println("Ending after an uncaught exception in thread " + thread.getName());
+      failure.printStackTrace(System.err);
+    } finally {
+      channel.endInput();
+    }
+  }
+
   private static void serveChannel(LineMultiplexer.Channel channel, InstanceFactory factory) {
     try (OutputStream output = channel.getOutput()) {
       Launch launch = Json.fromBytes(channel.readLine(), Launch.class);
       try (OutputStream log = new FileOutputStream(launch.logFile(), /* append= */ true)) {
         INSTANCE_LOG.set(log);
+        INSTANCE_CHANNEL.set(channel);
         try {
           runInstance(
               Path.of(launch.configurationFile()), log, channel.getInput(), output, factory);
