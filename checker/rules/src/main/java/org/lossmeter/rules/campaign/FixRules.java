@@ -57,7 +57,8 @@ public final class FixRules {
     return rounds.conclusive() + rounds.inconclusive();
   }
 
-  private static boolean hasLostWrite(AttemptSummary attempt) {
+  /** With the change, such an attempt rejects it, whatever the others find. */
+  public static boolean hasLostWrite(AttemptSummary attempt) {
     return Stream.of(attempt.lossBounds(), attempt.evidence().roundLoss())
         .anyMatch(bounds -> bounds != null && bounds.lower() > 0);
   }

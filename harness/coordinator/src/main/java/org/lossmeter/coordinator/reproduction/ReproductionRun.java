@@ -27,6 +27,7 @@ import org.lossmeter.coordinator.reproduction.TrialPool.Outcome;
 import org.lossmeter.report.comparison.FixComparison;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.FixDecision;
+import org.lossmeter.rules.campaign.FixRules;
 import org.lossmeter.settings.ReplicationResolver;
 import org.lossmeter.settings.StepList;
 import org.lossmeter.settings.TrialSettings;
@@ -178,10 +179,10 @@ public final class ReproductionRun {
     List<Outcome> afterOriginal = new ArrayList<>();
     for (int batchNumber = 1; ; batchNumber++) {
       List<TrialSettings> trials = listFixTrials(steps);
-      for (Outcome outcome : pool.runTrials(trials, null)) {
+      for (Outcome outcome : pool.runTrials(trials, null, ReproductionRun::rejectsFix)) {
         (outcome.index() >= 2 * FIX_TRIAL_COUNT
                 ? afterOriginal
-                : outcome.index() % 2 == 0 ? before : after)
+                : hasFix(outcome.index()) ? after : before)
             .add(outcome);
       }
       Measurement reduced = PoolExperiment.summarizeOutcomes(steps, before);
@@ -214,8 +215,17 @@ public final class ReproductionRun {
             index ->
                 index >= 2 * FIX_TRIAL_COUNT
                     ? changed.resolveSettings(source.steps())
-                    : (index % 2 == 0 ? unchanged : changed).resolveSettings(steps))
+                    : (hasFix(index) ? changed : unchanged).resolveSettings(steps))
         .toList();
+  }
+
+  /** {@code index} is a position in {@link #listFixTrials}. */
+  private static boolean hasFix(int index) {
+    return index >= 2 * FIX_TRIAL_COUNT || index % 2 == 1;
+  }
+
+  private static boolean rejectsFix(Outcome outcome) {
+    return hasFix(outcome.index()) && FixRules.hasLostWrite(outcome.summary());
   }
 
   private static List<AttemptSummary> listSummaries(List<Outcome> outcomes) {

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.attempt.AttemptContext;
@@ -97,6 +98,13 @@ final class TrialPool implements AutoCloseable {
    */
   List<Outcome> runTrials(List<TrialSettings> trials, @Nullable Duration timeout)
       throws IOException, InterruptedException {
+    return runTrials(trials, timeout, outcome -> false);
+  }
+
+  /** Once an outcome is {@code decisive}, it starts no trial, and lets the running ones finish. */
+  List<Outcome> runTrials(
+      List<TrialSettings> trials, @Nullable Duration timeout, Predicate<Outcome> decisive)
+      throws IOException, InterruptedException {
     List<StartedTrial> started = new ArrayList<>();
     long busyNanos = System.nanoTime();
     while (true) {
@@ -104,7 +112,9 @@ final class TrialPool implements AutoCloseable {
       List<StartedTrial> running =
           started.stream().filter(trial -> !trial.outcome.isDone()).toList();
       boolean hasQueuedTrial =
-          started.size() < trials.size() && !options.cancellation().isCancelled();
+          started.size() < trials.size()
+              && !options.cancellation().isCancelled()
+              && !hasOutcome(started, decisive);
       if (!running.isEmpty()) {
         busyNanos = System.nanoTime();
       } else if (!hasQueuedTrial) {
@@ -191,6 +201,21 @@ final class TrialPool implements AutoCloseable {
               }
             });
     return new StartedTrial(runner, placement, startNanos, outcome);
+  }
+
+  /** Also returns true if a trial's thread failed, which {@link #collectOutcomes} reports. */
+  private static boolean hasOutcome(List<StartedTrial> trials, Predicate<Outcome> condition)
+      throws InterruptedException {
+    for (StartedTrial trial : trials) {
+      try {
+        if (trial.outcome.isDone() && condition.test(trial.outcome.get())) {
+          return true;
+        }
+      } catch (ExecutionException e) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<Outcome> collectOutcomes(List<StartedTrial> trials)

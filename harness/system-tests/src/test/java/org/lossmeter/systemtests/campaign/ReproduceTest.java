@@ -72,6 +72,26 @@ class ReproduceTest extends SimulatedCampaignFixture {
     assertThat(fix.requiredAt("/rounds_with_loss").asInt()).isZero();
   }
 
+  @Test
+  void rejectedFixStartsNoFurtherTrial() throws Exception {
+    runCommand(3, settings -> true, "trial", "--output=source", "--set=load={" + LOAD + "}");
+    runCommand(3, settings -> true, "reproduce", "source", "--output=reduced");
+    int earlierCount = finishedCount;
+
+    String output =
+        runCommand(
+            3,
+            settings -> true,
+            "reproduce",
+            "reduced",
+            "--output=fix",
+            "--parallel=1",
+            "--set=load.keys=5");
+
+    assertThat(output).startsWith("Reproduced: ").contains("Fix rejected: load.keys=5");
+    assertThat(finishedCount - earlierCount).as("trials without and with the fix").isEqualTo(2);
+  }
+
   /** The reproduction's trials have the campaign's settings, so their losses would match it. */
   @Test
   void roundsAreNoEvidenceForACampaign() throws Exception {
