@@ -16,6 +16,9 @@ import org.lossmeter.settings.yaml.Value;
 
 /** The YAML fields of one step. A field that its action does not ask for is refused. */
 public final class StepFields {
+  /** A recorded step has an empty list for each of these that its action lacks. */
+  private static final Set<String> LIST_FIELDS = Set.of("target", "targets", "peers");
+
   private final Value source;
   private final Section section;
   private final Action action;
@@ -35,7 +38,9 @@ public final class StepFields {
 
   public Optional<Value> findValue(String name) {
     acceptedNames.add(name);
-    return section.findValue(name).filter(value -> !value.isEmptySequence());
+    return section
+        .findValue(name)
+        .filter(value -> !(value.isEmptySequence() && LIST_FIELDS.contains(name)));
   }
 
   public Value requireValue(String name) {

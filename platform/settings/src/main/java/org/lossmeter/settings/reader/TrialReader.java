@@ -369,7 +369,7 @@ public final class TrialReader {
             .sorted()
             .flatMap(name -> section.findValue(name).stream())
             // Recorded settings have an empty list of stages beside their duration.
-            .filter(length -> !length.isEmptySequence())
+            .filter(length -> !(length.isEmptySequence() && length.name().equals("load.stages")))
             .toList();
     if (lengths.size() > 1) {
       throw lengths.get(1).createError("cannot be combined with " + lengths.get(0).name());

@@ -91,6 +91,7 @@ class SchemaTest {
           trial    | {database: {settings.a: 1, settings: {b: off}}, database.settings.c.d: text}
           trial    | {conditions.timeout_share: 2%, conditions.link_latency: 0, ledger.nodes: "5"}
           trial    | {load.payload_bytes: [8, {bytes: 100, weight: 0.5}], load.stages: {duration: 5s}}
+          trial    | {load: {duration: 5s, stages: []}, fault.steps: [{name: fault, action: switchover, targets: [], peers: []}]}
           trial    | {fault.steps: [[{action: wait, duration: 1s .. 2s}], {name: fault, action: switchover}]}
           campaign | {"$schema": "campaign.json", "faults": "Kill_9"}
           campaign | {faults.type: pause, settings.load.rate: 5, settings.load: {clients: 3}}
@@ -118,6 +119,9 @@ class SchemaTest {
           trial    | {load.clients: null}
           trial    | {load.duration: 30}
           trial    | {load.duration: 3 days}
+          trial    | {load.duration: []}
+          trial    | {load.writes: []}
+          trial    | {fault.steps: [{name: fault, action: power-cut, target: primary, trigger: []}]}
           trial    | {load.tap: localhost}
           trial    | {load.stages: [{rate: 5}]}
           trial    | {load.payload_bytes: [{bytes: 20000}]}
