@@ -627,6 +627,24 @@ class DiagnosisTest {
         .isEqualTo(expected);
   }
 
+  /** The discarded records may all be those of a primary in between, which no poll saw. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, semi-sync, backlog_discarded",
+    "true, semi-sync, ''",
+    "true, async, async_replication"
+  })
+  void electionExplainsNoLossOfAPrimaryThatAnUnobservedOneReplaced(
+      boolean hasUnobservedPrimary, String mode, String expectedMechanisms) {
+    failOver(10_000, "first");
+    events.add(createEvent(EventKinds.BACKLOG_DISCARDED, NEW, 14_900, "records", "7"));
+    if (hasUnobservedPrimary) {
+      addAcks(OTHER, 12_000, 13_000);
+    }
+
+    assertThat(findMechanisms("replication.mode=" + mode)).isEqualTo(expectedMechanisms);
+  }
+
   private void addStep(String action, String target, String... peers) {
     steps.add(
         ObservationFactory.createStep(

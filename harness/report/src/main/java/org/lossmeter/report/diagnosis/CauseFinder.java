@@ -188,8 +188,26 @@ final class CauseFinder {
                     "Fence an unresponsive primary, for example with a watchdog, and test a newer version of the failover tool."));
   }
 
+  /** Returns whether a node that no poll saw as primary had acks before {@code successor}. */
+  private boolean hasUnobservedPrimaryBefore(RoleObservation successor) {
+    List<String> observedNodes =
+        round.timeline().listPromotions().stream().map(RoleObservation::node).toList();
+    return round.history().listNodes().stream()
+        .filter(node -> !observedNodes.contains(node))
+        .anyMatch(
+            node ->
+                round
+                    .acks()
+                    .findLastAck(node, round.faultMillis(), successor.millis())
+                    .isPresent());
+  }
+
   private List<LossCause> explainFailover(String node, RoleObservation successor, long lostCount) {
     UnreplicatedAcks acks = new UnreplicatedAcks(round, node, successor);
+    if (hasUnobservedPrimaryBefore(successor)) {
+      // The election that replaced the node was not that of the successor.
+      return acks.findCause().map(List::of).orElseGet(() -> acks.listClientCauses(lostCount));
+    }
     DiscardedCopies copies = new DiscardedCopies(round, node, successor);
     StalePromotion promotion = new StalePromotion(round, node, successor);
     Optional<LossCause> emptied = promotion.findEmptiedReplica();
