@@ -42,6 +42,11 @@ write could pass before it and then trigger the fault with its ack. The links be
 Simulated failovers until the first catch, before and after: `commit-before-first-replica` 2 and 2, `election-ignores-term` 14 and 14,
 `ack-from-earlier-term` 473 and 534 (one run each).
 
+In a night, the step `link-delay-current-primary-to-former-primary` still held no byte in about 10 of 34,568 rounds. My first guess was a former primary that is
+repointed late, for which the step would await the trigger `rejoin`. It was wrong. With 400 clients at 60,000 writes/s under async on busy cores, 4 of 9 rounds of that
+variant missed, and in those that I read, the node had been repointed 250 ms before the step. The new primary had not yet accepted its connection: Netty's epoll transport
+accepts one connection per poll, a loaded primary polls about once per group commit, and the clients were ahead in the queue. A listener now accepts all waiting connections at once.
+
 ## Two nodes
 
 In the simulation, with semi-sync and four rounds of each preset:

@@ -8,11 +8,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 
 /** Binds TCP listeners with the socket options that every process needs. */
 public final class Listeners {
+  private static final int MAX_ACCEPTS_PER_POLL = 1_024;
+
   private Listeners() {}
 
   /**
@@ -27,6 +31,7 @@ public final class Listeners {
         createBootstrap(group)
             .channel(EventLoops.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptLimit())
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(initializer)
             .bind(host, port)
@@ -54,6 +59,16 @@ public final class Listeners {
                 context.executor().execute(() -> context.fireChannelRead(accepted));
               }
             });
+  }
+
+  /**
+   * By default, Netty's epoll transport accepts one connection per poll. A paced loop polls about
+   * once per group commit, so a replica would wait behind the clients that move to a new primary.
+   */
+  private static RecvByteBufAllocator createAcceptLimit() {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
   }
 
   public static int getPort(Channel listener) {
