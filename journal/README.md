@@ -163,3 +163,4 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The layout of the repository](layout.md)
 - [Libraries for metrics and RPC](libraries.md)
 - [Reading settings](settings.md)
+- [The manual's layout](manual.md)
