@@ -1,5 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
+import java.io.IOException;
+import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
@@ -13,6 +16,18 @@ public final class MariadbAdapter extends MysqlFamilyAdapter {
   @Override
   public void validate(TrialSettings settings) {
     super.validate(settings);
+    validateWaitCount(settings);
+  }
+
+  /** The inspection precedes {@link #validate}, and would refuse an option that no user set. */
+  @Override
+  public ConfigurationInspection inspectConfiguration(
+      TrialSettings settings, LocalConfiguration localConfiguration) throws IOException {
+    validateWaitCount(settings);
+    return super.inspectConfiguration(settings, localConfiguration);
+  }
+
+  private void validateWaitCount(TrialSettings settings) {
     ReplicationSettings requested = settings.replication().resolveRequested();
     if (requested.mode() == ReplicationMode.SYNC || requested.waitCount() != null) {
       throw createRefusal(

@@ -17,6 +17,7 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
 
@@ -76,6 +77,17 @@ class MysqlSettingsTest {
     assertThatThrownBy(() -> new MariadbAdapter().validate(loadSettings(override)))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedName);
+  }
+
+  @Test
+  void inspectionOfMariadbRefusesAWaitCountByName() {
+    TrialSettings settings =
+        loadSettings("database.type=mariadb", "database.nodes=4", "replication.wait_count=2");
+
+    assertThatThrownBy(
+            () ->
+                new MariadbAdapter().inspectConfiguration(settings, LocalConfiguration.load(null)))
+        .hasMessageContaining("a commit waits for at most one replica");
   }
 
   @ParameterizedTest
