@@ -36,9 +36,13 @@ STALLED_CUT = [
     f" {TORN_CUT}, {{action: heal}}, {{action: restart, target: replicas}}]",
     "failover.detection_timeout=3s",
 ]
-SURVIVOR_CUT = [
-    "fault.steps=[{name: fault, action: power-cut, targets: [primary, replica-1]},"
-    " {action: restart, target: replica-1}]"
+SURVIVOR_STEPS = "{name: fault, action: power-cut, targets: [primary, replica-1]}, {action: restart, target: replica-1}"
+SURVIVOR_CUT = [f"fault.steps=[{SURVIVOR_STEPS}]", "load.rate=200"]
+# The control of SURVIVOR_CUT: it shows what a delay of the survivor's link loses.
+DELAYED_SURVIVOR_CUT = [
+    "fault.steps=[{action: link-delay, target: primary, peers: replica-2, direction: outbound, delay: 40ms},"
+    f" {{action: wait, duration: 500ms}}, {SURVIVOR_STEPS}, {{action: heal}}]",
+    "load.rate=200",
 ]
 POSTGRESQL = ["database.type=postgresql"]
 PATRONI = [*POSTGRESQL, "failover.manager=patroni"]
@@ -64,6 +68,9 @@ CASES = {
     "everysec-stall": REDIS + RECEIVE + STALLED_CUT,
     "survivor-postgresql": POSTGRESQL + RECEIVE + SURVIVOR_CUT,
     "survivor-mysql": MYSQL + RECEIVE + SURVIVOR_CUT,
+    "survivor-redis": REDIS + RECEIVE + SURVIVOR_CUT,
+    "delayed-survivor-mysql": MYSQL + RECEIVE + DELAYED_SURVIVOR_CUT,
+    "delayed-survivor-redis": REDIS + RECEIVE + DELAYED_SURVIVOR_CUT,
     **{
         f"{action}-{name}": [
             *settings,
@@ -83,7 +90,7 @@ CASES = {
 
 def run_case(launcher: str, directory: Path, case: str, round_count: str) -> None:
     """Runs one trial, and prints its rounds' verdicts and lost writes."""
-    command = [launcher, "trial", "--output", str(directory)]
+    command = [launcher, "trial", "--data-budget=0", "--output", str(directory)]
     command += [f"--set={setting}" for setting in [*COMMON_SETTINGS, *CASES[case], f"fault.count={round_count}"]]
     with open(f"{directory}.log", "w") as log:
         exit_code = subprocess.run(command, stdout=log, stderr=subprocess.STDOUT, check=False).returncode
