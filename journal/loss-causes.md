@@ -76,3 +76,15 @@ suggested command:
 | `postgresql-on/split-brain` | No cancel | 3 | 0 |
 | `postgresql-local/replica-lag` | `synchronous_commit=on` and no cancel | 199 | 0 |
 | `redis-sentinel/replica-lag` | `WAIT` | 199 | 0 |
+
+## Primaries that no poll saw
+
+The causes, the selectors and the triggers use the timeline of the role polls, without the origins of the acks. No count or verdict depends on that, because the rules
+use the origins and the steps' recorded targets. A cause could be wrong: if an unobserved primary came between two observed ones, the later election explained the first
+primary's loss. The workers' ack events reveal such a node, and the report then names only causes on the old primary's side. A restart of an observed node that no poll saw is still missed.
+
+## Writes that reappear in an async control
+
+After a switchover, the variants `replicas-partitioned` and `first-ack-of-term` can fail back to the first primary, which still has the writes that its successor lacked while
+it served clients. They are lost and `reappeared`. All four such rounds of two full-size controls had that succession. In 90 simulated async rounds of
+`one-way-partition` and `split-brain`, the seven with the anomaly had it too, and their bounds were exact.

@@ -35,3 +35,6 @@ A stored report may not depend on where its directory is, because `verify` rende
 The second run was ended by a signal before the original steps had run with the fix, and still accepted it. An acceptance now needs such a round.
 In the first, two minutes went to one batch, in which two candidates ran into their timeout. A screening trial could end as soon as its rounds decide it.
 The benchmark's other cases have not run, nor has the rejection of a change on real processes, and the variation of timing has run only against the models of `StepSearchTest`.
+
+A rejected fix still ran the rest of its batch of 12 trials. No trial starts after the first loss with the fix now: 2 instead of 12 with `--parallel 1`. Running trials
+finish, because a cancelled one would add a reason to the report.

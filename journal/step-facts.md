@@ -45,7 +45,8 @@ Simulated failovers until the first catch, before and after: `commit-before-firs
 In a night, the step `link-delay-current-primary-to-former-primary` still held no byte in about 10 of 34,568 rounds. My first guess was a former primary that is
 repointed late, for which the step would await the trigger `rejoin`. It was wrong. With 400 clients at 60,000 writes/s under async on busy cores, 4 of 9 rounds of that
 variant missed, and in those that I read, the node had been repointed 250 ms before the step. The new primary had not yet accepted its connection: Netty's epoll transport
-accepts one connection per poll, a loaded primary polls about once per group commit, and the clients were ahead in the queue. A listener now accepts all waiting connections at once.
+accepts one connection per poll, a loaded primary polls about once per group commit, and the clients were ahead in the queue. A listener now accepts all waiting connections at once,
+and 0 of 16 such rounds missed. A miss on a cluster had the same signature: the node was repointed 167 ms before the step. The rate in a night was not measured again.
 
 ## Two nodes
 
