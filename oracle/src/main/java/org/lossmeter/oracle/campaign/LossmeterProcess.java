@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** A lossmeter command that runs as a child process. Its waits may run concurrently. */
 final class LossmeterProcess implements AutoCloseable {
   private static final Duration BASE_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration TIMEOUT_PER_ROUND = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT_PER_ROUND = Duration.ofSeconds(45);
   private static final int RECENT_OUTPUT_BYTES = 1024;
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 

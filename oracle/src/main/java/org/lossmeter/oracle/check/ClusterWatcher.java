@@ -75,7 +75,15 @@ public final class ClusterWatcher implements AutoCloseable {
           primaries.size() == 1 && listChanges().size() == changeCount
               ? primaries.get(0).readIdentities()
               : null;
-      boolean settled = listChanges().size() == changeCount;
+      // The dump can delay the primary's role polls beyond their timeout. A restart fails the dump.
+      boolean settled =
+          listChanges().stream()
+              .skip(changeCount)
+              .allMatch(
+                  change ->
+                      stored != null
+                          && change.node().equals(primaries.get(0).name())
+                          && change.role() != NodeWatcher.Role.READ_ONLY);
       if (settled || System.currentTimeMillis() > deadlineMillis) {
         return new ClusterObservation(
             settled, primariesAtVerdict, collectNames(primaries), stored, listWritablePeriods());

@@ -42,21 +42,7 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
             ? cluster.password()
             : Files.readString(files.directory().resolve("database.token")).strip();
     boolean tls = files.hasFile("database.pem");
-    return addressesByName.entrySet().stream()
-        .map(
-            node ->
-                createNode(
-                    node.getKey(), node.getValue(), directory.group(1), databaseType, token, tls))
-        .toList();
-  }
-
-  private static DatabaseNode createNode(
-      String name,
-      String address,
-      String attemptId,
-      String databaseType,
-      String token,
-      boolean tls) {
+    String attemptId = directory.group(1);
     NodeDump client =
         switch (WireProtocol.forDatabase(databaseType)) {
           case RESP ->
@@ -65,7 +51,12 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
           case MYSQL -> new MysqlDump(attemptId, token, tls);
           case POSTGRESQL -> new PostgresqlDump(attemptId, token, tls);
         };
-    return new DatabaseNode(name, address, client, new ProbeChecker(attemptId));
+    return addressesByName.entrySet().stream()
+        .map(
+            node ->
+                new DatabaseNode(
+                    node.getKey(), node.getValue(), client, new ProbeChecker(attemptId)))
+        .toList();
   }
 
   NodeDump.RoleConnection openRoleConnection() throws Exception {
@@ -75,5 +66,10 @@ record DatabaseNode(String name, String address, NodeDump client, ProbeChecker p
   /** Returns the identities of the rows with a valid checksum. */
   IdentitySet readIdentities() throws IOException {
     return client.readIdentities(address, probes);
+  }
+
+  /** See {@link NodeDump#readIncrementally}. */
+  IdentitySet readIncrementally() throws IOException {
+    return client.readIncrementally(address, probes);
   }
 }

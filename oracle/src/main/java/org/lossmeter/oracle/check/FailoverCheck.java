@@ -32,8 +32,7 @@ final class FailoverCheck {
    * No write that a promoted node lacked may be among the {@code present} ones without a reason.
    */
   static void checkIntermediatePrimaries(
-      List<WritablePeriod> periods, WireHistory wire, IdentitySet present, CheckReport report) {
-    PrimaryLosses losses = new PrimaryLosses(periods, wire);
+      List<WritablePeriod> periods, PrimaryLosses losses, IdentitySet present, CheckReport report) {
     IdentitySet hidden = losses.findLoss(0, Long.MAX_VALUE).intersectWith(present);
     report.figures().put("primaries_dumped", losses.countPrimaries());
     report.figures().put("promotions", periods.stream().filter(WritablePeriod::promoted).count());

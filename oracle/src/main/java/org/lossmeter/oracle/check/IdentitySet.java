@@ -85,7 +85,7 @@ public final class IdentitySet {
     clientIds.addAll(other.sequencesByClient.keySet());
     for (int clientId : clientIds) {
       BitSet sequences = getSequences(clientId);
-      operation.accept(sequences, other.getSequences(clientId));
+      operation.accept(sequences, other.sequencesByClient.getOrDefault(clientId, new BitSet()));
       result.sequencesByClient.put(clientId, sequences);
     }
     return result;

@@ -21,4 +21,11 @@ interface NodeDump {
 
   /** Returns the identities of the node's rows that pass {@code probes}. */
   IdentitySet readIdentities(String address, ProbeChecker probes) throws IOException;
+
+  /**
+   * Like {@link #readIdentities}, but may reuse an earlier read of rows that the node still has.
+   */
+  default IdentitySet readIncrementally(String address, ProbeChecker probes) throws IOException {
+    return readIdentities(address, probes);
+  }
 }

@@ -19,6 +19,9 @@ final class NodeWatcher {
   /** The pause after a dump, as a multiple of its duration. */
   private static final int DUMP_PAUSE_FACTOR = 2;
 
+  /** Each round needs a dump between its cut and the next fault. */
+  private static final int MAX_DUMP_PAUSE_MILLIS = 2500;
+
   /** A new primary may be replaced soon, so its dumps have no such pause for this long. */
   private static final int FREQUENT_DUMP_MILLIS = 2000;
 
@@ -91,14 +94,19 @@ final class NodeWatcher {
     if (period != null && (dumpsFirstPrimary || period.startMillis() > 0)) {
       // The role connection spans the dump, so a restart or demotion discards it.
       try (NodeDump.RoleConnection connection = node.openRoleConnection()) {
-        IdentitySet stored = node.readIdentities();
+        IdentitySet stored = node.readIncrementally();
         if (connection.writableQuery().call()) {
           addDump(
               period.startMillis(),
               new WritablePeriod.Dump(startMillis, System.currentTimeMillis(), stored));
+          LOGGER.debug("Dumped {} in {} ms", node.name(), System.currentTimeMillis() - startMillis);
           boolean isRecent = startMillis - period.firstSeenMillis() < FREQUENT_DUMP_MILLIS;
           pauseMillis +=
-              isRecent ? 0 : DUMP_PAUSE_FACTOR * (System.currentTimeMillis() - startMillis);
+              isRecent
+                  ? 0
+                  : Math.min(
+                      MAX_DUMP_PAUSE_MILLIS,
+                      DUMP_PAUSE_FACTOR * (System.currentTimeMillis() - startMillis));
         }
       } catch (Exception e) {
         LOGGER.debug("Cannot dump {}", node.name(), e);

@@ -2,16 +2,21 @@ package org.lossmeter.oracle.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
@@ -23,36 +28,64 @@ import redis.clients.jedis.SslVerifyMode;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
 
-/** Reads a RESP server with Jedis. */
+/** Reads the RESP servers of one cluster with Jedis. Thread-safe. */
 final class RespDump implements NodeDump {
   private static final int PAGE_ROWS = 20_000;
-  private static final int PIPELINE_DEPTH = 500;
-  private static final int CONNECTION_COUNT = 4;
 
-  /** Smaller dumps stay off the common pool, where a stopped node would block other trials. */
-  private static final int PARALLEL_BATCH_COUNT = 50;
+  /** The built-in database reads each page from the list's end, so long lists get longer pages. */
+  private static final int MAX_PAGES_PER_LIST = 16;
 
-  private record Page(String key, long startIndex) {}
+  /**
+   * A round trip to a loaded primary takes about 20 ms. The requests must fit the socket buffers.
+   */
+  private static final int PIPELINE_DEPTH = 2500;
 
+  /** They overlap round trips. A complete read is faster in key order, on one connection. */
+  private static final int CONNECTION_COUNT = 6;
+
+  private static final int BATCH_ROWS = 100_000;
+
+  /** A smaller state is always read completely. */
+  private static final long MIN_BASE_ROWS = 1_000_000;
+
+  /** Enough to reach past the dumps of a deposed primary. */
+  private static final int MAX_BASE_COUNT = 32;
+
+  /** {@code lastIndex} is inclusive. */
+  private record Page(StoredList list, long startIndex, long lastIndex) {}
+
+  private record StoredList(byte[] key, int keyIndex) {}
+
+  /** An earlier dump of any node, which a dump can continue. */
+  private record Base(ListPrefixes prefixes, PackedIdentities identities) {}
+
+  private final Map<String, Integer> keyIndexes = new HashMap<>();
+  private final Deque<Base> recentBases = new ConcurrentLinkedDeque<>();
   private final String token;
   private final String keyPrefix;
   private final @Nullable SslOptions tls;
+  private final long minBaseRows;
 
   /** {@code keyPrefix} precedes each stored key, and is not part of the checksum. */
   RespDump(String token, String keyPrefix, boolean usesTls) {
+    this(token, keyPrefix, usesTls, MIN_BASE_ROWS);
+  }
+
+  RespDump(String token, String keyPrefix, boolean usesTls, long minBaseRows) {
     tls = usesTls ? SslOptions.builder().sslVerifyMode(SslVerifyMode.INSECURE).build() : null;
     this.keyPrefix = keyPrefix;
     this.token = token;
+    this.minBaseRows = minBaseRows;
   }
 
   @Override
-  public IdentitySet readIdentities(String address, ProbeChecker probes) {
-    Queue<List<Page>> batches = planBatches(address);
-    return IntStream.range(0, batches.size() < PARALLEL_BATCH_COUNT ? 1 : CONNECTION_COUNT)
-        .parallel()
-        .mapToObj(unused -> readBatches(address, batches, probes))
-        .reduce(IdentitySet::unionWith)
-        .orElseThrow();
+  public IdentitySet readIdentities(String address, ProbeChecker probes) throws IOException {
+    return readLists(address, probes, List.of(), /* connectionCount= */ 1);
+  }
+
+  @Override
+  public IdentitySet readIncrementally(String address, ProbeChecker probes) throws IOException {
+    return readLists(address, probes, List.copyOf(recentBases), CONNECTION_COUNT);
   }
 
   @Override
@@ -73,64 +106,156 @@ final class RespDump implements NodeDump {
     return keys;
   }
 
-  /** Splits the lists into pages, and groups the pages into batches of about PAGE_ROWS rows. */
-  private Queue<List<Page>> planBatches(String address) {
-    Queue<List<Page>> batches = new ConcurrentLinkedQueue<>();
+  /** Continues the first of {@code bases} that the node still has, or else reads every row. */
+  private IdentitySet readLists(
+      String address, ProbeChecker probes, List<Base> bases, int connectionCount)
+      throws IOException {
+    List<StoredList> lists = scanLists(address);
+    long[] lengths = new long[lists.stream().mapToInt(StoredList::keyIndex).max().orElse(-1) + 1];
+    runChunks(
+        address, lists, connectionCount, (jedis, chunk) -> readLengths(jedis, chunk, lengths));
+    List<Base> candidates = new ArrayList<>(bases);
+    candidates.removeIf(base -> !base.prefixes().fitsInto(lengths));
+    candidates.add(new Base(new ListPrefixes(), new PackedIdentities(new IdentitySet())));
+    for (Base base : candidates) {
+      ListPrefixes prefixes = base.prefixes().copyWithKeyCount(lengths.length);
+      IdentitySet identities = base.identities().unpackIdentities();
+      AtomicBoolean diverged = new AtomicBoolean();
+      runChunks(
+          address,
+          lists,
+          connectionCount,
+          (jedis, chunk) -> {
+            for (List<Page> batch : planBatches(chunk, lengths, prefixes)) {
+              if (!diverged.get() && !tryReadBatch(jedis, batch, prefixes, identities, probes)) {
+                diverged.set(true);
+              }
+            }
+          });
+      if (!diverged.get()) {
+        saveBase(prefixes, identities);
+        return identities;
+      }
+    }
+    throw new IOException("A list of " + address + " lost values during the dump");
+  }
+
+  /** Passes each chunk of PIPELINE_DEPTH lists to {@code task}, on one of several connections. */
+  private void runChunks(
+      String address,
+      List<StoredList> lists,
+      int connectionCount,
+      BiConsumer<Jedis, List<StoredList>> task) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    Runnable reader =
+        () -> {
+          try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS)) {
+            int start;
+            while ((start = nextIndex.getAndAdd(PIPELINE_DEPTH)) < lists.size()) {
+              task.accept(
+                  jedis, lists.subList(start, Math.min(lists.size(), start + PIPELINE_DEPTH)));
+            }
+          }
+        };
+    // Not on the common pool, where a stopped node would block other dumps.
+    CompletableFuture.allOf(
+            Stream.generate(
+                    () -> CompletableFuture.runAsync(reader, action -> new Thread(action).start()))
+                .limit(Math.min(connectionCount, 1 + lists.size() / PIPELINE_DEPTH))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private synchronized void saveBase(ListPrefixes prefixes, IdentitySet identities) {
+    if (prefixes.countRows() >= minBaseRows) {
+      recentBases.addFirst(new Base(prefixes, new PackedIdentities(identities)));
+      if (recentBases.size() > MAX_BASE_COUNT) {
+        recentBases.removeLast();
+      }
+    }
+  }
+
+  private synchronized int assignKeyIndex(String key) {
+    keyIndexes.putIfAbsent(key, keyIndexes.size());
+    return keyIndexes.get(key);
+  }
+
+  /** Returns the lists in the order of the scan, in which the built-in database reads fastest. */
+  private List<StoredList> scanLists(String address) {
+    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS)) {
+      return scanKeys(jedis).stream()
+          .map(key -> new StoredList(key.getBytes(UTF_8), assignKeyIndex(key)))
+          .toList();
+    }
+  }
+
+  private static void readLengths(Jedis jedis, List<StoredList> lists, long[] lengths) {
+    List<Response<Long>> responses;
+    try (Pipeline pipeline = jedis.pipelined()) {
+      responses = lists.stream().map(list -> pipeline.llen(list.key())).toList();
+    }
+    for (int index = 0; index < lists.size(); index++) {
+      lengths[lists.get(index).keyIndex()] = responses.get(index).get();
+    }
+  }
+
+  /**
+   * Splits what follows {@code prefixes} into pages that overlap by one value, and groups the pages
+   * into batches of about BATCH_ROWS rows.
+   */
+  private static List<List<Page>> planBatches(
+      List<StoredList> lists, long[] lengths, ListPrefixes prefixes) {
+    List<List<Page>> batches = new ArrayList<>();
     List<Page> batch = new ArrayList<>();
     long batchRows = 0;
-    for (Map.Entry<String, Response<Long>> list : readLengths(address).entrySet()) {
-      long length = list.getValue().get();
-      for (long startIndex = 0; startIndex < length; startIndex += PAGE_ROWS) {
-        batch.add(new Page(list.getKey(), startIndex));
-        batchRows += Math.min(PAGE_ROWS, length - startIndex);
-        if (batchRows >= PAGE_ROWS || batch.size() == PIPELINE_DEPTH) {
+    for (StoredList list : lists) {
+      long length = lengths[list.keyIndex()];
+      long startIndex = Math.max(0, prefixes.getLength(list.keyIndex()) - 1);
+      long pageRows = Math.max(PAGE_ROWS, (length - startIndex) / MAX_PAGES_PER_LIST);
+      boolean isComplete = length == 0;
+      while (!isComplete) {
+        long lastIndex = Math.min(startIndex + pageRows, length - 1);
+        batch.add(new Page(list, startIndex, lastIndex));
+        batchRows += lastIndex - startIndex;
+        if (batchRows >= BATCH_ROWS) {
           batches.add(batch);
           batch = new ArrayList<>();
           batchRows = 0;
         }
+        startIndex = lastIndex;
+        isComplete = lastIndex == length - 1;
       }
     }
     batches.add(batch);
     return batches;
   }
 
-  private Map<String, Response<Long>> readLengths(String address) {
-    Map<String, Response<Long>> lengths = new LinkedHashMap<>();
-    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS);
-        Pipeline pipeline = jedis.pipelined()) {
-      for (String key : scanKeys(jedis)) {
-        lengths.put(key, pipeline.llen(key));
-        if (lengths.size() % PIPELINE_DEPTH == 0) {
-          pipeline.sync();
-        }
+  /** Returns false if a page does not continue {@code prefixes}. */
+  private boolean tryReadBatch(
+      Jedis jedis,
+      List<Page> batch,
+      ListPrefixes prefixes,
+      IdentitySet identities,
+      ProbeChecker probes) {
+    List<Response<List<byte[]>>> responses;
+    try (Pipeline pipeline = jedis.pipelined()) {
+      responses =
+          batch.stream()
+              .map(page -> pipeline.lrange(page.list().key(), page.startIndex(), page.lastIndex()))
+              .toList();
+    }
+    for (int index = 0; index < batch.size(); index++) {
+      StoredList list = batch.get(index).list();
+      List<byte[]> values = responses.get(index).get();
+      if (!prefixes.tryAppend(list.keyIndex(), batch.get(index).startIndex(), values)) {
+        return false;
+      }
+      byte[] key = Arrays.copyOfRange(list.key(), keyPrefix.length(), list.key().length);
+      synchronized (identities) {
+        values.forEach(value -> probes.addValidProbe(identities, key, value));
       }
     }
-    return lengths;
-  }
-
-  private IdentitySet readBatches(String address, Queue<List<Page>> batches, ProbeChecker probes) {
-    IdentitySet identities = new IdentitySet();
-    try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS);
-        Pipeline pipeline = jedis.pipelined()) {
-      for (List<Page> batch = batches.poll(); batch != null; batch = batches.poll()) {
-        Map<Page, Response<List<byte[]>>> responses = new HashMap<>();
-        for (Page page : batch) {
-          responses.put(
-              page,
-              pipeline.lrange(
-                  page.key().getBytes(UTF_8),
-                  page.startIndex(),
-                  page.startIndex() + PAGE_ROWS - 1));
-        }
-        pipeline.sync();
-        responses.forEach(
-            (page, response) -> {
-              byte[] key = page.key().substring(keyPrefix.length()).getBytes(UTF_8);
-              response.get().forEach(value -> probes.addValidProbe(identities, key, value));
-            });
-      }
-    }
-    return identities;
+    return true;
   }
 
   private Jedis openConnection(String address, int timeoutMillis) {

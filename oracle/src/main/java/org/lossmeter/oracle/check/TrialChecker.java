@@ -73,7 +73,7 @@ public final class TrialChecker {
     classification.checkListings(launcher, files, expected, rounds);
     PrimaryLosses losses = new PrimaryLosses(cluster.periods(), wire);
     expected.checkCounts(result, outcomes.issued, losses.findLoss(0, Long.MAX_VALUE), wire, report);
-    checkTotals(expected, stored, cluster);
+    checkTotals(expected, stored, cluster, losses);
     RoundCheck roundCheck =
         new RoundCheck(
             result, readDowntimes(), reads, losses, expected, stored, new FindingsCheck(findings));
@@ -101,9 +101,13 @@ public final class TrialChecker {
     return classes;
   }
 
-  private void checkTotals(ExpectedClasses expected, IdentitySet stored, ClusterObservation cluster)
+  private void checkTotals(
+      ExpectedClasses expected,
+      IdentitySet stored,
+      ClusterObservation cluster,
+      PrimaryLosses losses)
       throws IOException {
-    FailoverCheck.checkIntermediatePrimaries(cluster.periods(), wire, expected.present(), report);
+    FailoverCheck.checkIntermediatePrimaries(cluster.periods(), losses, expected.present(), report);
     if (settings.at("/database/calibration_loss").asDouble() > 0) {
       CalibrationCheck.checkPlantedWrites(
           files, wire, expected.outcomes(), expected.findClass("lost"), report);

@@ -20,12 +20,20 @@ public record WritablePeriod(
     long lastSeenMillis,
     List<Dump> dumps) {
   /** The identities that a stock client read from the node. */
-  public record Dump(long startMillis, long endMillis, IdentitySet stored) {}
+  public record Dump(long startMillis, long endMillis, PackedIdentities packed) {
+    public Dump(long startMillis, long endMillis, IdentitySet stored) {
+      this(startMillis, endMillis, new PackedIdentities(stored));
+    }
+
+    IdentitySet unpackIdentities() {
+      return packed.unpackIdentities();
+    }
+  }
 
   /** Returns the writes from before this period that its first usable dump lacks. */
   IdentitySet findMissingEarlierWrites(WireHistory wire) {
     return findFirstUsableDump(wire)
-        .map(dump -> wire.findSentBefore(startMillis).subtractSet(dump.stored()))
+        .map(dump -> wire.findSentBefore(startMillis).subtractSet(dump.unpackIdentities()))
         .orElseGet(IdentitySet::new);
   }
 

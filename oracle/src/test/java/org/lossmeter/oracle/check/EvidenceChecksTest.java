@@ -115,7 +115,8 @@ class EvidenceChecksTest {
         createPromotion(new WritablePeriod.Dump(dumpStartMillis, 3600, createIdentities(1, 399)));
     CheckReport failback = new CheckReport("inconclusive", List.of(reason));
 
-    FailoverCheck.checkIntermediatePrimaries(List.of(period), wire, wire.acknowledged, failback);
+    FailoverCheck.checkIntermediatePrimaries(
+        List.of(period), new PrimaryLosses(List.of(period), wire), wire.acknowledged, failback);
 
     assertThat(failback.listMessages())
         .hasSize(violationCount)

@@ -39,7 +39,7 @@ public final class CommandDispatcher {
     this.listCommands = new ListCommands(node.getState(), calibration);
     this.roleCommands = new RoleCommands(node, plan);
     this.exportCommands = new ExportCommands(node, loop);
-    this.replyMemory = new ReplyMemory(connections, loop);
+    this.replyMemory = new ReplyMemory(loop);
   }
 
   void addConnection(ClientConnection connection) {
@@ -48,6 +48,7 @@ public final class CommandDispatcher {
 
   void removeConnection(ClientConnection connection) {
     connections.remove(connection);
+    replyMemory.removeConnection(connection);
   }
 
   /**
@@ -66,7 +67,7 @@ public final class CommandDispatcher {
           && command != Command.REPLICATE) {
         throw new RefusedCommandException("NOAUTH Authentication required.");
       }
-      if (LARGE_REPLY_COMMANDS.contains(command) && !replyMemory.checkCapacity()) {
+      if (LARGE_REPLY_COMMANDS.contains(command) && !replyMemory.checkCapacity(connection)) {
         connection.scheduleRetry();
         return false;
       }

@@ -2,6 +2,7 @@ package org.lossmeter.database.state;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,6 @@ import org.slf4j.LoggerFactory;
 final class SegmentFile implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFile.class);
   private static final String CHECKPOINT_FILE_NAME = "checkpoint";
-  private static final int MAX_CACHED_READER_COUNT = 256;
 
   record Recovery(Checkpoint checkpoint, KeyDictionary keys) {}
 
@@ -36,8 +36,11 @@ final class SegmentFile implements Closeable {
   private final FileVerifier verifier;
   private final ByteWriter checkpointBuffer = new ByteWriter();
 
-  /** By the index of the segment. Only {@link #readRange} fills it. */
-  private final Map<Integer, SegmentReader> cachedReaders = new HashMap<>();
+  /**
+   * By the index of the segment. Only {@link #readRange} fills it. A read of all lists visits every
+   * segment for each key, so the free heap limits this cache, not a count.
+   */
+  private final Map<Integer, SoftReference<SegmentReader>> cachedReaders = new HashMap<>();
 
   SegmentFile(Storage storage, WriteAheadLog log, int partBytes) throws IOException {
     this.storage = storage;
@@ -139,16 +142,15 @@ final class SegmentFile implements Closeable {
   void readRange(Checkpoint checkpoint, int keyId, ListRange range) throws IOException {
     List<Checkpoint.Boundary> boundaries = checkpoint.boundaries();
     for (int index = boundaries.size() - 2; !range.isComplete(); index--) {
-      SegmentReader segment = cachedReaders.get(index);
+      SoftReference<SegmentReader> cached = cachedReaders.get(index);
+      SegmentReader segment = cached == null ? null : cached.get();
       if (segment == null) {
         segment =
             new SegmentReader(
                 reader,
                 boundaries.get(index).stateOffset(),
                 boundaries.get(index + 1).stateOffset());
-        if (cachedReaders.size() < MAX_CACHED_READER_COUNT) {
-          cachedReaders.put(index, segment);
-        }
+        cachedReaders.put(index, new SoftReference<>(segment));
       }
       segment.readRange(keyId, range);
     }
