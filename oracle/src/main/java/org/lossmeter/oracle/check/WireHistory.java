@@ -24,6 +24,7 @@ public final class WireHistory {
   final Map<String, IdentitySet> acknowledgedByNode = new TreeMap<>();
   final Map<Integer, String> workersByClient = new HashMap<>();
   final List<ConnectionRecord> connections;
+  long lateAckCount;
 
   WireHistory(List<ConnectionRecord> connections) {
     this.connections = connections;
@@ -51,10 +52,29 @@ public final class WireHistory {
                         namesByAddress.getOrDefault(record.node(), record.node()),
                         record.worker(),
                         record.ackPeriods(),
-                        record.ranges())));
+                        record.ranges(),
+                        record.unconfirmedAcks())));
       }
     }
-    return new WireHistory(connections);
+    WireHistory wire = new WireHistory(connections);
+    return files.hasFile("recording/SHA256SUMS")
+        ? wire.withoutLateAcks(new RecordedOutcomes(files).getOutcome("unanswered"))
+        : wire;
+  }
+
+  /** Returns this history without its {@link LateAcks} among {@code unanswered}. */
+  WireHistory withoutLateAcks(IdentitySet unanswered) {
+    IdentitySet lateAcks = LateAcks.findLateAcks(this, unanswered);
+    if (lateAcks.isEmpty()) {
+      return this;
+    }
+    WireHistory history =
+        new WireHistory(
+            connections.stream()
+                .map(connection -> LateAcks.removeAcks(connection, lateAcks))
+                .toList());
+    history.lateAckCount = lateAcks.countIdentities();
+    return history;
   }
 
   Stream<WriteRange> streamRanges() {

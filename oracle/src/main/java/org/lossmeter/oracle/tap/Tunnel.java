@@ -61,13 +61,17 @@ final class Tunnel {
 
   /**
    * A FIN acknowledges every byte that the client's socket accepted. A reset acknowledges nothing
-   * and discards unread bytes, so without a FIN every byte transmitted until then counts.
+   * and discards unread bytes, so without a FIN the bytes transmitted until then count as
+   * unconfirmed.
    */
   private void finishRecord(String node, String worker) {
     try (counters) {
       boolean receivedFin = counters.readReceivedBytes() == requestByteCount + 1;
-      decodeReplies(
-          receivedFin ? counters.readAcknowledgedBytes() : counters.readTransmittedBytes());
+      decodeReplies(counters.readAcknowledgedBytes());
+      if (!receivedFin) {
+        recorder.endConfirmedReplies();
+        decodeReplies(counters.readTransmittedBytes());
+      }
     }
     // Deferred, so that no new socket reuses the descriptor while its events are still pending.
     upstream.eventLoop().execute(upstream::close);
@@ -79,7 +83,8 @@ final class Tunnel {
               recorder.findServerAddress().orElse(node),
               worker,
               recorder.listAckPeriods(),
-              ranges));
+              ranges,
+              recorder.listUnconfirmedAcks()));
     }
   }
 

@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
+import org.lossmeter.oracle.tap.ConnectionRecord.WriteId;
 import redis.clients.jedis.HostAndPort;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -38,17 +42,7 @@ class TapServerTest {
   void sendThreeWrites(@TempDir Path directory) throws IOException {
     tapFile = directory.resolve("tap.jsonl");
     tap = new TapServer(0, 1, tapFile);
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket listener = new ServerSocket(0, 1, loopback)) {
-      client = new Socket(loopback, HostAndPort.from(tap.getAddress()).getPort());
-      writeText(
-          client,
-          "CONNECT 127.0.0.1:"
-              + listener.getLocalPort()
-              + " HTTP/1.1\r\nX-Lossmeter-Node: database-1\r\n\r\n");
-      database = listener.accept();
-    }
-    expectText(client, "HTTP/1.1 200 OK\r\n\r\n");
+    openTunnel();
     StringBuilder requests = new StringBuilder("*1\r\n$4\r\nPING\r\n");
     for (int sequence = 1; sequence <= 3; sequence++) {
       requests.append(formatWrite(sequence));
@@ -112,6 +106,67 @@ class TapServerTest {
         .containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
   }
 
+  /** The client's FIN waits behind its unsent requests, so the tap's next reply gets a reset. */
+  @Test
+  void confirmsNoAckThatALaggingTapSendsAfterTheClientsShutdown() throws IOException {
+    Socket laggingClient = client;
+    Socket laggingDatabase = database;
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    tap.setEarlyCloseListener(
+        () -> {
+          blocked.complete(null);
+          released.join();
+        });
+    try (laggingClient;
+        laggingDatabase) {
+      openTunnel();
+      writeText(client, formatWrite(1));
+      client.close();
+      blocked.join();
+      writeText(laggingDatabase, "+PONG\r\n:1\r\n:2\r\n:3\r\n");
+      SocketChannel channel = laggingClient.getChannel();
+      channel.configureBlocking(false);
+      ByteBuffer request = ByteBuffer.allocate(64 << 20);
+      request
+          .put(("*2\r\n$4\r\nECHO\r\n$" + request.capacity() + "\r\n").getBytes(ISO_8859_1))
+          .clear();
+      while (channel.write(request.slice(request.position(), 64 << 10)) > 0) {
+        request.position(request.position() + (64 << 10));
+      }
+      channel.shutdownInput().shutdownOutput();
+      released.complete(null);
+      await()
+          .until(
+              () ->
+                  Files.readAllLines(tapFile).size() == 2
+                      && Files.readString(tapFile).endsWith("\n"));
+    } finally {
+      released.complete(null);
+    }
+
+    ConnectionRecord connection =
+        OracleJson.MAPPER.readValue(Files.readAllLines(tapFile).get(1), ConnectionRecord.class);
+
+    assertThat(listReplies(connection)).containsExactly(Reply.ACK, Reply.ACK, Reply.ACK);
+    assertThat(connection.unconfirmedAcks())
+        .extracting(WriteId::sequence)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void confirmsAcksThatPrecedeALaterRequest() throws IOException {
+    writeText(database, REPLIES);
+    await().until(() -> client.getInputStream().available() == REPLIES.length());
+    writeText(client, formatWrite(4));
+    expectText(database, formatWrite(4));
+
+    ConnectionRecord connection = closeClientAndReadRecord();
+
+    assertThat(listReplies(connection)).startsWith(Reply.ACK);
+    assertThat(connection.unconfirmedAcks()).isEmpty();
+  }
+
   @Test
   void readsEveryEarlierRequestBeforeAwaitPendingReadsReturns() throws IOException {
     client.setTcpNoDelay(true);
@@ -120,6 +175,24 @@ class TapServerTest {
       tap.awaitPendingReads();
       assertThat(tap.copyLastSequences()).containsEntry(7, sequence);
     }
+  }
+
+  /** Replaces {@code client} and {@code database} with the ends of a new tunnel. */
+  private void openTunnel() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket listener = new ServerSocket(0, 1, loopback)) {
+      client =
+          SocketChannel.open(
+                  new InetSocketAddress(loopback, HostAndPort.from(tap.getAddress()).getPort()))
+              .socket();
+      writeText(
+          client,
+          "CONNECT 127.0.0.1:"
+              + listener.getLocalPort()
+              + " HTTP/1.1\r\nX-Lossmeter-Node: database-1\r\n\r\n");
+      database = listener.accept();
+    }
+    expectText(client, "HTTP/1.1 200 OK\r\n\r\n");
   }
 
   private static List<Reply> listReplies(ConnectionRecord connection) {
