@@ -146,6 +146,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 - [An oracle that shares nothing with the count](oracle.md)
 - [An oracle that cannot share the product's mistakes](independent-oracle.md)
+- [The oracle at full size](oracle-at-full-size.md)
 - [Verdicts against hand-started clusters](hand-started-clusters.md)
 - [Measuring what the faults detect](detection-benchmark.md)
 - [Simulating whole trials](trial-simulation.md)

@@ -87,3 +87,23 @@ Seeded suites found no wrong answer. Reading the rules for a missing observation
 
 The suite `operator` generates the first family. In the 82 trials that followed those fixes, its one violation was
 the oracle's: it never dumped a first primary that stayed writable and served clients again. It now does.
+
+## Acks that followed the client's shutdown
+
+Under overload with a 500 ms timeout, the oracle once reported 328 acks as delivered but not recorded. The table above assumed that
+only a client that discards replies resets its connection. That was a wrong guess. If the tap lags, a client's FIN waits behind its
+unsent requests. The client has called `shutdown(SHUT_RDWR)`, so its TCP refuses the tap's next reply with a reset, and the FIN never
+arrives. The worker is right: those replies never entered its socket, and the writes are unanswered.
+
+Stopping the oracle's JVM for 700 ms every 2 s reproduced it in three of three trials, with 20 clients, 6,000 writes/s of 512 bytes
+and that timeout. 850 acks on 7 of 602 connections were disputed. All 850 lay beyond `tcpi_bytes_acked`, and each of the 7 connections
+had an issued write that the tap never received. `TapServerTest` provokes the reset from a socket that is still open.
+
+| Option | Result |
+|---|---|
+| Excuse every reply beyond `tcpi_bytes_acked` after a reset | Rejected. It would also excuse a worker that closes with unread replies, for the time of a delayed ACK |
+| Read the socket's state after each reply | Not built. It costs a system call per write, and the reset can be deferred |
+| Excuse such a reply only if it is recorded as unanswered and its connection left a write unsent | Chosen. `late_acks` counts them. The two trials that ran with it had 638 and no violation |
+
+The rule is a bound, since the tap cannot see which side of the shutdown such a reply fell on. It errs towards a violation if only the
+FIN was waiting, or if a retry sends the unsent write later. The original 328 acks were not examined again.

@@ -277,3 +277,13 @@ A model that had written none of these changes read their diffs from e77c9385.
 | `DiskModelTest` | Stricter. Every old input remains, and the state has its own, tighter bound |
 | `HostBlockingTest`, the refusal of slow links | Gone with the refusal. `HandshakeLimiterTest` covers the limit with a fake server; no test delays the links of a real one |
 | `ClusterOwnerTest` | Stricter. The expected failure of two waiting runs became an assertion |
+
+## Orphaned processes, the state's blocks and decoded segments
+
+A model that had written none of these changes read their diffs, and did not run the tests without their fixes.
+
+| Test (commit) | Verdict |
+|---|---|
+| `ProcessTreeTest.signalReachesAProcessWhoseParentHasExited` (35e32435; 08324e97 only renames a method) | Stricter. The old input remains and the expected failure is an assertion. The recipients must be exactly the root and its orphan, while a second tree has an orphan too. An orphan with its own session and an empty environment is new, as is its end with the root |
+| `BlockTest` (699eda16) | As strict for what the format still has. The damage check is unchanged, keeps 3,000 tries, and covers the dictionary too; about half of the tries now use the old kind of value. The round trip adds key IDs and run lengths, and `SegmentReaderTest` has it for values without counters. The offsets of up to 2^45 went with the pointers that held them. No unit test damages a segment's index, or reads a segment beyond 4 GiB |
+| `RunningFindingsTest.round1000CostsWhatRound10Does` (6777bf3c) | Stricter. A round may load one segment instead of three, and the limits on allocation and the bounds are unchanged. The count relies on soft references, which the JVM keeps for about a second per free megabyte |

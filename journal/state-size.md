@@ -37,7 +37,7 @@ Truncated tails keep 16 MiB instead of 64, which is 0.15 GB less by arithmetic.
 | Each flush checked every segment's file version | One `stat` per file |
 | Each flush rewrites the checkpoint, which has 20 MB with 2 million keys | A memtable holds at least as many rows as there are keys |
 | Each transferred segment rebuilt the key dictionary | It is extended in place |
-| `LRANGE` visits every newer segment | The last block of up to 256 segments is cached, and `SCAN` returns keys in block order |
+| `LRANGE` visits every newer segment | The last block of each segment is cached (at first of [only 256](oracle-at-full-size.md)), and `SCAN` returns keys in block order |
 
 CPU seconds in a throwaway program under the quick compiler, one side-by-side run each on a busy machine:
 

@@ -1,7 +1,6 @@
 package org.lossmeter.oracle.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.lossmeter.oracle.tap.ConnectionRecord;
@@ -13,11 +12,7 @@ final class DowntimeMeter {
 
   /** Takes the gaps that overlap the time from {@code startMillis} to {@code endMillis}. */
   DowntimeMeter(WireHistory wire, long startMillis, long endMillis) {
-    List<AckPeriod> periods =
-        wire.connections.stream()
-            .flatMap(connection -> connection.ackPeriods().stream())
-            .sorted(Comparator.comparingLong(AckPeriod::firstMillis))
-            .toList();
+    List<AckPeriod> periods = wire.listAckPeriods();
     long lastAckMillis = periods.get(0).lastMillis();
     for (AckPeriod period : periods) {
       long gapMillis = period.firstMillis() - lastAckMillis;

@@ -4,10 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.lossmeter.oracle.tap.ConnectionRecord;
-import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
  * The start of a round's first step on the tap's clock.
@@ -30,7 +27,7 @@ record FaultStart(long loadStartMillis, long windowStartMillis, long startMillis
    */
   static Optional<FaultStart> locateFault(
       JsonNode settings, WireHistory wire, RecordedRound round, long observedMillis) {
-    long loadStartMillis = wire.streamRanges().mapToLong(WriteRange::sentMillis).min().orElse(0);
+    long loadStartMillis = wire.findLoadStartMillis();
     long windowStartMillis =
         round.number() == 1
             ? loadStartMillis
@@ -41,16 +38,8 @@ record FaultStart(long loadStartMillis, long windowStartMillis, long startMillis
             Math.max(
                 observedMillis,
                 wire.findMarkerMillis(round.getMarkers(findFirstStep(round.steps())))));
-    TreeMap<Long, String> nodesByAckTime = new TreeMap<>();
-    for (ConnectionRecord connection : wire.connections) {
-      connection
-          .ackPeriods()
-          .forEach(period -> nodesByAckTime.put(period.firstMillis(), connection.node()));
-    }
-    return Optional.ofNullable(nodesByAckTime.floorEntry(startMillis))
-        .map(
-            entry ->
-                new FaultStart(loadStartMillis, windowStartMillis, startMillis, entry.getValue()));
+    return wire.findLastAckingNode(startMillis)
+        .map(node -> new FaultStart(loadStartMillis, windowStartMillis, startMillis, node));
   }
 
   private static long computePlannedOffset(JsonNode settings, RecordedRound round) {

@@ -6,45 +6,45 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
-/** Write identities at one bit each. Sequence numbers must be below 2^31. Not thread-safe. */
+/** Write identities as ranges. Sequence numbers must be below 2^31. Not thread-safe. */
 public final class IdentitySet {
-  private final Map<Integer, BitSet> sequencesByClient = new HashMap<>();
+  private final Map<Integer, SequenceRanges> sequencesByClient = new HashMap<>();
 
   /** Adds an inclusive range. Returns false if any of its identities was already a member. */
   public boolean addRange(int clientId, long firstSequence, long lastSequence) {
-    BitSet sequences = sequencesByClient.computeIfAbsent(clientId, unused -> new BitSet());
+    SequenceRanges sequences =
+        sequencesByClient.computeIfAbsent(clientId, unused -> new SequenceRanges());
     int start = Math.toIntExact(firstSequence);
     int end = Math.toIntExact(lastSequence + 1);
-    boolean isNew = end - start == 1 ? !sequences.get(start) : sequences.get(start, end).isEmpty();
-    sequences.set(start, end);
+    boolean isNew = !sequences.intersectsRange(start, end);
+    sequences.addRange(start, end);
     return isNew;
   }
 
   /** Returns a copy of one client's sequence numbers. */
   BitSet getSequences(int clientId) {
-    return (BitSet) sequencesByClient.getOrDefault(clientId, new BitSet()).clone();
+    return getRanges(clientId).toBitSet();
   }
 
   /** Returns whether any identity of an inclusive range is a member. */
   boolean intersectsRange(int clientId, long firstSequence, long lastSequence) {
-    BitSet sequences = sequencesByClient.get(clientId);
+    SequenceRanges sequences = sequencesByClient.get(clientId);
     return sequences != null
-        && !sequences.get((int) firstSequence, (int) lastSequence + 1).isEmpty();
+        && sequences.intersectsRange((int) firstSequence, (int) lastSequence + 1);
   }
 
   List<Integer> listClients() {
     return sequencesByClient.entrySet().stream()
-        .filter(entry -> !entry.getValue().isEmpty())
+        .filter(entry -> entry.getValue().countSequences() > 0)
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
   }
 
   public long countIdentities() {
-    return sequencesByClient.values().stream().mapToLong(BitSet::cardinality).sum();
+    return sequencesByClient.values().stream().mapToLong(SequenceRanges::countSequences).sum();
   }
 
   boolean isEmpty() {
@@ -52,15 +52,15 @@ public final class IdentitySet {
   }
 
   IdentitySet unionWith(IdentitySet other) {
-    return combineSets(other, BitSet::or);
+    return combineSets(other, (inThis, inOther) -> inThis || inOther);
   }
 
   IdentitySet intersectWith(IdentitySet other) {
-    return combineSets(other, BitSet::and);
+    return combineSets(other, (inThis, inOther) -> inThis && inOther);
   }
 
   IdentitySet subtractSet(IdentitySet other) {
-    return combineSets(other, BitSet::andNot);
+    return combineSets(other, (inThis, inOther) -> inThis && !inOther);
   }
 
   /** Returns each client's identities up to its highest member. */
@@ -79,14 +79,17 @@ public final class IdentitySet {
         .collect(Collectors.joining(" "));
   }
 
-  private IdentitySet combineSets(IdentitySet other, BiConsumer<BitSet, BitSet> operation) {
+  private SequenceRanges getRanges(int clientId) {
+    return sequencesByClient.getOrDefault(clientId, new SequenceRanges());
+  }
+
+  private IdentitySet combineSets(IdentitySet other, SequenceRanges.Operator operator) {
     IdentitySet result = new IdentitySet();
     Set<Integer> clientIds = new HashSet<>(sequencesByClient.keySet());
     clientIds.addAll(other.sequencesByClient.keySet());
     for (int clientId : clientIds) {
-      BitSet sequences = getSequences(clientId);
-      operation.accept(sequences, other.sequencesByClient.getOrDefault(clientId, new BitSet()));
-      result.sequencesByClient.put(clientId, sequences);
+      result.sequencesByClient.put(
+          clientId, getRanges(clientId).combineWith(other.getRanges(clientId), operator));
     }
     return result;
   }

@@ -13,7 +13,7 @@ final class ProbeChecker {
     this.attemptId = attemptId.getBytes(UTF_8);
   }
 
-  void addValidProbe(IdentitySet identities, byte[] key, byte[] value) {
+  void addValidProbe(IdentityBitmap identities, byte[] key, byte[] value) {
     if (value.length < 16) {
       return;
     }
@@ -24,7 +24,7 @@ final class ProbeChecker {
     checksum.update(value, 16, value.length - 16);
     ByteBuffer fields = ByteBuffer.wrap(value);
     if ((int) checksum.getValue() == fields.getInt(12)) {
-      identities.addRange(fields.getInt(0), fields.getLong(4), fields.getLong(4));
+      identities.addIdentity(fields.getInt(0), fields.getLong(4));
     }
   }
 }

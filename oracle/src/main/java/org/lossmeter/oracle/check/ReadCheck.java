@@ -15,7 +15,7 @@ record ReadCheck(List<WritablePeriod> periods, WireHistory wire) {
         period.map(found -> found.findMissingEarlierWrites(wire)).orElseGet(IdentitySet::new);
     return period
         .flatMap(found -> findDumpAfterCut(found, read))
-        .map(dump -> missing.unionWith(read.beforeCut().subtractSet(dump.unpackIdentities())))
+        .map(dump -> missing.unionWith(read.beforeCut().subtractSet(dump.stored())))
         .orElse(missing)
         .intersectWith(read.beforeCut());
   }

@@ -57,7 +57,7 @@ final class RespDump implements NodeDump {
   private record StoredList(byte[] key, int keyIndex) {}
 
   /** An earlier dump of any node, which a dump can continue. */
-  private record Base(ListPrefixes prefixes, PackedIdentities identities) {}
+  private record Base(ListPrefixes prefixes, IdentitySet identities) {}
 
   private final Map<String, Integer> keyIndexes = new HashMap<>();
   private final Deque<Base> recentBases = new ConcurrentLinkedDeque<>();
@@ -116,10 +116,10 @@ final class RespDump implements NodeDump {
         address, lists, connectionCount, (jedis, chunk) -> readLengths(jedis, chunk, lengths));
     List<Base> candidates = new ArrayList<>(bases);
     candidates.removeIf(base -> !base.prefixes().fitsInto(lengths));
-    candidates.add(new Base(new ListPrefixes(), new PackedIdentities(new IdentitySet())));
+    candidates.add(new Base(new ListPrefixes(), new IdentitySet()));
     for (Base base : candidates) {
       ListPrefixes prefixes = base.prefixes().copyWithKeyCount(lengths.length);
-      IdentitySet identities = base.identities().unpackIdentities();
+      IdentityBitmap newRows = new IdentityBitmap();
       AtomicBoolean diverged = new AtomicBoolean();
       runChunks(
           address,
@@ -127,12 +127,13 @@ final class RespDump implements NodeDump {
           connectionCount,
           (jedis, chunk) -> {
             for (List<Page> batch : planBatches(chunk, lengths, prefixes)) {
-              if (!diverged.get() && !tryReadBatch(jedis, batch, prefixes, identities, probes)) {
+              if (!diverged.get() && !tryReadBatch(jedis, batch, prefixes, newRows, probes)) {
                 diverged.set(true);
               }
             }
           });
       if (!diverged.get()) {
+        IdentitySet identities = base.identities().unionWith(newRows.toIdentitySet());
         saveBase(prefixes, identities);
         return identities;
       }
@@ -168,7 +169,7 @@ final class RespDump implements NodeDump {
 
   private synchronized void saveBase(ListPrefixes prefixes, IdentitySet identities) {
     if (prefixes.countRows() >= minBaseRows) {
-      recentBases.addFirst(new Base(prefixes, new PackedIdentities(identities)));
+      recentBases.addFirst(new Base(prefixes, identities));
       if (recentBases.size() > MAX_BASE_COUNT) {
         recentBases.removeLast();
       }
@@ -235,7 +236,7 @@ final class RespDump implements NodeDump {
       Jedis jedis,
       List<Page> batch,
       ListPrefixes prefixes,
-      IdentitySet identities,
+      IdentityBitmap identities,
       ProbeChecker probes) {
     List<Response<List<byte[]>>> responses;
     try (Pipeline pipeline = jedis.pipelined()) {

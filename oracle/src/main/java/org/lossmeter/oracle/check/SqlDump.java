@@ -44,11 +44,11 @@ abstract class SqlDump implements NodeDump {
           statement.executeQuery(
               "SELECT probe_key, probe_value FROM "
                   + statement.enquoteIdentifier("lossmeter_" + attemptId, false));
-      IdentitySet identities = new IdentitySet();
+      IdentityBitmap identities = new IdentityBitmap();
       while (rows.next()) {
         probes.addValidProbe(identities, rows.getBytes(1), rows.getBytes(2));
       }
-      return identities;
+      return identities.toIdentitySet();
     } catch (SQLException e) {
       throw new IOException("Cannot dump " + address, e);
     }

@@ -3,14 +3,21 @@ package org.lossmeter.oracle.check;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.tap.ConnectionRecord;
+import org.lossmeter.oracle.tap.ConnectionRecord.AckPeriod;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
@@ -25,11 +32,21 @@ public final class WireHistory {
   final Map<Integer, String> workersByClient = new HashMap<>();
   final List<ConnectionRecord> connections;
   long lateAckCount;
+  private final List<ConnectionSummary> summaries;
+  private @Nullable List<AckPeriod> ackPeriods;
+
+  /** Spares each round a pass over all ranges. The times are those of the connection's sends. */
+  private record ConnectionSummary(
+      ConnectionRecord connection,
+      long firstMillis,
+      long lastMillis,
+      List<WriteRange> mergedRanges) {}
 
   WireHistory(List<ConnectionRecord> connections) {
     this.connections = connections;
     connections.forEach(
         connection -> connection.ranges().forEach(range -> addWrites(connection, range)));
+    summaries = connections.stream().map(WireHistory::summarizeConnection).toList();
   }
 
   /** Replaces each server's address with its name in {@code files}. */
@@ -81,11 +98,49 @@ public final class WireHistory {
     return connections.stream().flatMap(connection -> connection.ranges().stream());
   }
 
+  long findLoadStartMillis() {
+    return summaries.stream().mapToLong(ConnectionSummary::firstMillis).min().orElse(0);
+  }
+
+  /** Returns the ack periods of all connections, by their start. */
+  List<AckPeriod> listAckPeriods() {
+    if (ackPeriods == null) {
+      ackPeriods =
+          connections.stream()
+              .flatMap(connection -> connection.ackPeriods().stream())
+              .sorted(Comparator.comparingLong(AckPeriod::firstMillis))
+              .toList();
+    }
+    return ackPeriods;
+  }
+
+  /** Returns the node of the last ack period that began by {@code timeMillis}. */
+  Optional<String> findLastAckingNode(long timeMillis) {
+    String node = null;
+    long latestMillis = Long.MIN_VALUE;
+    for (ConnectionRecord connection : connections) {
+      for (AckPeriod period : connection.ackPeriods()) {
+        if (latestMillis <= period.firstMillis() && period.firstMillis() <= timeMillis) {
+          latestMillis = period.firstMillis();
+          node = connection.node();
+        }
+      }
+    }
+    return Optional.ofNullable(node);
+  }
+
   /** Returns the writes whose every attempt was certainly sent before {@code timeMillis}. */
   IdentitySet findSentBefore(long timeMillis) {
     IdentitySet later = new IdentitySet();
-    streamRanges()
-        .filter(range -> range.sentMillis() + ConnectionRecord.TIME_RESOLUTION_MILLIS > timeMillis)
+    long lastEarlierMillis = timeMillis - ConnectionRecord.TIME_RESOLUTION_MILLIS;
+    summaries.stream()
+        .filter(summary -> summary.lastMillis() > lastEarlierMillis)
+        .flatMap(
+            summary ->
+                summary.firstMillis() > lastEarlierMillis
+                    ? summary.mergedRanges().stream()
+                    : summary.connection().ranges().stream()
+                        .filter(range -> range.sentMillis() > lastEarlierMillis))
         .forEach(range -> addRange(later, range));
     return sent.subtractSet(later);
   }
@@ -94,15 +149,17 @@ public final class WireHistory {
    * Returns the acks of {@code node} on the connections whose acks ended before {@code timeMillis}.
    */
   IdentitySet findAcknowledgedBefore(String node, long timeMillis) {
-    return new WireHistory(
-            connections.stream()
-                .filter(connection -> connection.node().equals(node))
-                .filter(
-                    connection ->
-                        connection.ackPeriods().stream()
-                            .allMatch(period -> period.lastMillis() < timeMillis))
-                .toList())
-        .acknowledged;
+    IdentitySet acks = new IdentitySet();
+    summaries.stream()
+        .filter(summary -> summary.connection().node().equals(node))
+        .filter(
+            summary ->
+                summary.connection().ackPeriods().stream()
+                    .allMatch(period -> period.lastMillis() < timeMillis))
+        .flatMap(summary -> summary.mergedRanges().stream())
+        .filter(range -> range.reply() == Reply.ACK)
+        .forEach(range -> addRange(acks, range));
+    return acks;
   }
 
   /**
@@ -142,6 +199,30 @@ public final class WireHistory {
         .filter(connection -> connection.node().equals(node))
         .flatMap(connection -> connection.ranges().stream())
         .filter(range -> range.reply() == Reply.ACK);
+  }
+
+  /** Merges the adjacent ranges that have the same reply. */
+  private static ConnectionSummary summarizeConnection(ConnectionRecord connection) {
+    Deque<WriteRange> merged = new ArrayDeque<>();
+    for (WriteRange range : connection.ranges()) {
+      WriteRange previous = merged.peekLast();
+      boolean extendsPrevious =
+          previous != null
+              && previous.clientId() == range.clientId()
+              && previous.lastSequence() + 1 == range.firstSequence()
+              && previous.reply() == range.reply();
+      merged.add(
+          new WriteRange(
+              range.clientId(),
+              extendsPrevious ? merged.removeLast().firstSequence() : range.firstSequence(),
+              range.lastSequence(),
+              range.sentMillis(),
+              range.reply(),
+              range.replyAgeMillis()));
+    }
+    LongSummaryStatistics times =
+        connection.ranges().stream().mapToLong(WriteRange::sentMillis).summaryStatistics();
+    return new ConnectionSummary(connection, times.getMin(), times.getMax(), List.copyOf(merged));
   }
 
   private void addWrites(ConnectionRecord connection, WriteRange range) {

@@ -20,20 +20,12 @@ public record WritablePeriod(
     long lastSeenMillis,
     List<Dump> dumps) {
   /** The identities that a stock client read from the node. */
-  public record Dump(long startMillis, long endMillis, PackedIdentities packed) {
-    public Dump(long startMillis, long endMillis, IdentitySet stored) {
-      this(startMillis, endMillis, new PackedIdentities(stored));
-    }
-
-    IdentitySet unpackIdentities() {
-      return packed.unpackIdentities();
-    }
-  }
+  public record Dump(long startMillis, long endMillis, IdentitySet stored) {}
 
   /** Returns the writes from before this period that its first usable dump lacks. */
   IdentitySet findMissingEarlierWrites(WireHistory wire) {
     return findFirstUsableDump(wire)
-        .map(dump -> wire.findSentBefore(startMillis).subtractSet(dump.unpackIdentities()))
+        .map(dump -> wire.findSentBefore(startMillis).subtractSet(dump.stored()))
         .orElseGet(IdentitySet::new);
   }
 

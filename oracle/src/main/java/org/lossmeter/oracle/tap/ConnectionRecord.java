@@ -1,6 +1,7 @@
 package org.lossmeter.oracle.tap;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What the tap saw on one closed connection. A tap file holds one per line, as JSON. Times are
@@ -26,6 +27,11 @@ public record ConnectionRecord(
 
   /** Acks that are closer than this belong to one period. */
   public static final int MIN_ACK_GAP_MILLIS = 80;
+
+  public ConnectionRecord {
+    // Older tap files lack this property.
+    unconfirmedAcks = Objects.requireNonNullElse(unconfirmedAcks, List.of());
+  }
 
   public ConnectionRecord(
       String node, String worker, List<AckPeriod> ackPeriods, List<WriteRange> ranges) {
