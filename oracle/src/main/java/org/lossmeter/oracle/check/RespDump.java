@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -54,7 +53,7 @@ final class RespDump implements NodeDump {
   /** {@code lastIndex} is inclusive. */
   private record Page(StoredList list, long startIndex, long lastIndex) {}
 
-  private record StoredList(byte[] key, int keyIndex) {}
+  private record StoredList(String key, int keyIndex) {}
 
   /** An earlier dump of any node, which a dump can continue. */
   private record Base(ListPrefixes prefixes, IdentitySet identities) {}
@@ -184,9 +183,7 @@ final class RespDump implements NodeDump {
   /** Returns the lists in the order of the scan, in which the built-in database reads fastest. */
   private List<StoredList> scanLists(String address) {
     try (Jedis jedis = openConnection(address, DUMP_TIMEOUT_MILLIS)) {
-      return scanKeys(jedis).stream()
-          .map(key -> new StoredList(key.getBytes(UTF_8), assignKeyIndex(key)))
-          .toList();
+      return scanKeys(jedis).stream().map(key -> new StoredList(key, assignKeyIndex(key))).toList();
     }
   }
 
@@ -242,7 +239,10 @@ final class RespDump implements NodeDump {
     try (Pipeline pipeline = jedis.pipelined()) {
       responses =
           batch.stream()
-              .map(page -> pipeline.lrange(page.list().key(), page.startIndex(), page.lastIndex()))
+              .map(
+                  page ->
+                      pipeline.lrange(
+                          page.list().key().getBytes(UTF_8), page.startIndex(), page.lastIndex()))
               .toList();
     }
     for (int index = 0; index < batch.size(); index++) {
@@ -251,7 +251,7 @@ final class RespDump implements NodeDump {
       if (!prefixes.tryAppend(list.keyIndex(), batch.get(index).startIndex(), values)) {
         return false;
       }
-      byte[] key = Arrays.copyOfRange(list.key(), keyPrefix.length(), list.key().length);
+      byte[] key = list.key().substring(keyPrefix.length()).getBytes(UTF_8);
       synchronized (identities) {
         values.forEach(value -> probes.addValidProbe(identities, key, value));
       }
