@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IOFunction;
 import org.lossmeter.adapter.DiskSupport;
 import org.lossmeter.adapter.NodeLauncher;
@@ -148,7 +149,7 @@ public final class FaultApplier {
         return;
       }
       List<Incarnation> running = new ArrayList<>();
-      applied.addEffect(signalProcesses(signal, targets, autoRestart, running::addAll));
+      signalProcesses(signal, targets, autoRestart, running::addAll, applied::addEffect);
       // A graceful shutdown can outlast any timeout, for example while a commit waits for a
       // replica.
       if (signal == Signal.KILL) {
@@ -165,23 +166,20 @@ public final class FaultApplier {
                   .filter(Objects::nonNull)
                   .findFirst()
                   .orElse(null));
-      Effect stop;
-      try {
-        stop =
-            signalProcesses(
-                Signal.STOP,
-                targets,
-                true,
-                running -> powerCuts.removePower(cut, targets, running));
-      } finally {
-        applied.addEffect(Effect.revertWith(() -> powerCuts.cancelCut(cut)));
-      }
-      applied.addEffect(stop);
+      signalProcesses(
+          Signal.STOP,
+          targets,
+          true,
+          running -> powerCuts.removePower(cut, targets, running),
+          stop -> {
+            applied.addEffect(Effect.revertWith(() -> powerCuts.cancelCut(cut)));
+            applied.addEffect(stop);
+          });
     }
 
     @Override
     public void cutPower(ProcessActions.PowerCut cut) throws IOException {
-      applied.addEffect(signalProcesses(Signal.KILL, targets, false, running -> {}));
+      signalProcesses(Signal.KILL, targets, false, running -> {}, applied::addEffect);
       for (ManagedProcess target : targets) {
         powerCuts.finishCut(target, cut.tornWrites());
         if (cut.autoRestart() && target.getRole() != Role.DATABASE) {
@@ -302,21 +300,24 @@ public final class FaultApplier {
     if (!target.isNative()) {
       return DiskContents.takeSnapshot(target);
     }
-    Effect stop = signalProcesses(Signal.STOP, List.of(target), false, running -> {});
+    AppliedStep stop = new AppliedStep(target.getName());
     try {
+      signalProcesses(Signal.STOP, List.of(target), false, running -> {}, stop::addEffect);
       DiskSupport.of(nodeLauncher)
           .takeSnapshot(target.getConfiguration(), target.getFiles().getSnapshotDirectory());
     } finally {
-      stop.revertEffect();
+      stop.revertEffects();
     }
     return true;
   }
 
-  private Effect signalProcesses(
+  /** {@code effectListener} is also called after a failure, which may have stopped some targets. */
+  private void signalProcesses(
       Signal signal,
       List<ManagedProcess> targets,
       boolean autoRestart,
-      Consumer<List<Incarnation>> beforeSignal)
+      Consumer<List<Incarnation>> beforeSignal,
+      IOConsumer<Effect> effectListener)
       throws IOException {
     boolean terminates = signal == Signal.KILL || signal == Signal.TERM;
     if (terminates) {
@@ -333,13 +334,21 @@ public final class FaultApplier {
     if (signal == Signal.CONT) {
       running.forEach(incarnation -> continuationCounts.merge(incarnation, 1, Integer::sum));
     }
-    Map<Incarnation, Integer> countsAtSignal = Map.copyOf(continuationCounts);
-    Incarnation.sendSignal(signal, running, () -> beforeSignal.accept(running));
-    if (signal == Signal.KILL) {
-      runningByName.keySet().forEach(links::startDiscard);
-    } else if (signal == Signal.TERM) {
-      shuttingDown.addAll(running);
+    Effect effect = createSignalEffect(signal, runningByName);
+    try {
+      Incarnation.sendSignal(signal, running, () -> beforeSignal.accept(running));
+      if (signal == Signal.KILL) {
+        runningByName.keySet().forEach(links::startDiscard);
+      } else if (signal == Signal.TERM) {
+        shuttingDown.addAll(running);
+      }
+    } finally {
+      effectListener.accept(effect);
     }
+  }
+
+  private Effect createSignalEffect(Signal signal, Map<String, Incarnation> runningByName) {
+    Map<Incarnation, Integer> countsAtSignal = Map.copyOf(continuationCounts);
     return new Effect() {
       @Override
       public List<StepEffect> countAffected() {
@@ -350,7 +359,7 @@ public final class FaultApplier {
       public void revertEffect() throws IOException {
         if (signal == Signal.STOP) {
           Incarnation.revertStop(
-              running.stream()
+              runningByName.values().stream()
                   .filter(
                       incarnation ->
                           Objects.equals(

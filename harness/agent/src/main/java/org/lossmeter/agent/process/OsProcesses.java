@@ -25,6 +25,8 @@ public final class OsProcesses {
   /** A process that has not stopped after this long gets a signal for each thread. */
   private static final Duration THREAD_SIGNAL_DELAY = Duration.ofMillis(20);
 
+  private static final long STOPPING_SIGNALS = 1L << (Libc.SIGSTOP - 1) | 1L << (Libc.SIGKILL - 1);
+
   private OsProcesses() {}
 
   /**
@@ -66,6 +68,8 @@ public final class OsProcesses {
     handles.forEach(OsProcesses::signalThreads);
     return handles.stream()
         .flatMap(handle -> ProcessStat.listThreadDirectories(handle).stream())
+        .filter(
+            thread -> ProcessStat.readDirectory(thread).filter(ProcessStat::isSuspended).isEmpty())
         .map(OsProcesses::readStatus)
         .noneMatch(OsProcesses::mayRunInUserSpace);
   }
@@ -79,12 +83,12 @@ public final class OsProcesses {
 
   /**
    * A thread that waits for a core, or that the kernel throttles for its dirty pages, is runnable.
-   * With a SIGSTOP of its own pending, it still stops before its next instruction.
+   * With a SIGSTOP or SIGKILL of its own pending, it still stops before its next instruction.
    */
   static boolean mayRunInUserSpace(String threadStatus) {
     long pendingSignals = Long.parseUnsignedLong(findField(threadStatus, "SigPnd").orElse("0"), 16);
     return findField(threadStatus, "State").orElse("").matches("[RS] .*")
-        && (pendingSignals & (1L << (Libc.SIGSTOP - 1))) == 0;
+        && (pendingSignals & STOPPING_SIGNALS) == 0;
   }
 
   static void sendInterrupt(List<ProcessHandle> handles) throws IOException {

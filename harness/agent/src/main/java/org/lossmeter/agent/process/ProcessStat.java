@@ -12,18 +12,23 @@ import java.util.Optional;
 /**
  * The fields of {@code /proc/PID/stat} that the agent uses; see proc_pid_stat(5).
  *
+ * @param exiting whether the task has begun its exit, and so never returns to user space
  * @param childCpuNanos the CPU time of the children that have exited and were waited for
  * @param startTicks the start time since boot, which does not depend on the wall clock
  */
-record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTicks) {
+record ProcessStat(
+    char state, boolean exiting, long cpuNanos, long childCpuNanos, long startTicks) {
   /** False on a kernel without CONFIG_PROC_CHILDREN. */
   static final boolean HAS_CHILD_LISTS = Files.exists(Path.of("/proc/thread-self/children"));
 
   /** USER_HZ is 100. */
   private static final long NANOS_PER_TICK = 10_000_000;
 
+  private static final long PF_EXITING = 0x4;
+
   // Indexes among the fields that follow the command name.
   private static final int STATE_INDEX = 0;
+  private static final int FLAGS_INDEX = 6;
   private static final int USER_TIME_INDEX = 11;
   private static final int CHILD_USER_TIME_INDEX = 13;
   private static final int START_TIME_INDEX = 19;
@@ -67,6 +72,7 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
     String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
     return new ProcessStat(
         fields[STATE_INDEX].charAt(0),
+        (Long.parseLong(fields[FLAGS_INDEX]) & PF_EXITING) != 0,
         sumUserAndSystemNanos(fields, USER_TIME_INDEX),
         sumUserAndSystemNanos(fields, CHILD_USER_TIME_INDEX),
         Long.parseLong(fields[START_TIME_INDEX]));
@@ -82,10 +88,11 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
 
   /**
    * After SIGSTOP, a thread that waits for the disk stops before it returns to user space. A FUSE
-   * volume parks such a thread in state t.
+   * volume parks such a thread in state t. An exiting thread gets no signal, and can sleep for as
+   * long as its disk has no power.
    */
   boolean isSuspended() {
-    return isStopped() || hasExited() || state == 'D' || state == 't';
+    return isStopped() || exiting || hasExited() || state == 'D' || state == 't';
   }
 
   private static long sumUserAndSystemNanos(String[] fields, int userIndex) {
@@ -93,7 +100,7 @@ record ProcessStat(char state, long cpuNanos, long childCpuNanos, long startTick
         * (Long.parseLong(fields[userIndex]) + Long.parseLong(fields[userIndex + 1]));
   }
 
-  private static Optional<ProcessStat> readDirectory(Path directory) {
+  static Optional<ProcessStat> readDirectory(Path directory) {
     return readFile(directory.resolve("stat")).map(ProcessStat::parseLine);
   }
 

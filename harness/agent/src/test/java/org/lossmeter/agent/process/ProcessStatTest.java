@@ -14,7 +14,7 @@ class ProcessStatTest {
     String line = "7 (" + name + ") S 1 7 7 0 -1 0 0 0 0 0 1 2 30 40 20 0 1 0 555 0 0\n";
 
     assertThat(ProcessStat.parseLine(line))
-        .isEqualTo(new ProcessStat('S', 30_000_000, 700_000_000, 555));
+        .isEqualTo(new ProcessStat('S', false, 30_000_000, 700_000_000, 555));
   }
 
   @Test
