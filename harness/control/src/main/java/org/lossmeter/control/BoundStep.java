@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.Action;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.action.LinkActions;
 
 /**
  * A fault step whose targets and peers are process names. {@code id} is unique in the attempt.
@@ -29,8 +31,31 @@ public record BoundStep(
     long highestTerm,
     boolean removesPower,
     Map<String, Long> cutNanosByTarget) {
+  /** Limits each part of a power cut that {@link #followsPowerRemoval}. */
+  public static final Duration CUT_COMPLETION_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final String SILENCE_ID_PREFIX = "power/";
+
   public BoundStep(String id, FaultStep step, List<String> targets, List<String> peers) {
     this(id, step, targets, peers, null, 0, false, Map.of());
+  }
+
+  /** Returns the part of a power cut that stalls the links of {@code target} until its restart. */
+  public static BoundStep bindSilence(String target, List<String> peers) {
+    return new BoundStep(
+        formatSilenceId(target),
+        FaultStep.of(new LinkActions.Stall(Direction.BOTH)),
+        List.of(target),
+        peers);
+  }
+
+  public static String formatSilenceId(String target) {
+    return SILENCE_ID_PREFIX + target + "/";
+  }
+
+  /** The targets of such a part are stopped and without power, so its duration changes no count. */
+  public boolean followsPowerRemoval() {
+    return step.action() == Action.POWER_CUT || id.startsWith(SILENCE_ID_PREFIX);
   }
 
   public BoundStep withDurationStart(PromotionCondition promotion) {

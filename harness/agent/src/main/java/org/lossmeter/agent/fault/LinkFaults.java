@@ -60,7 +60,7 @@ public final class LinkFaults {
   }
 
   public void discardFrom(String deadProcess) throws IOException {
-    callControls(() -> {}, control -> control.discardFrom(deadProcess));
+    callControls(REPLY_TIMEOUT, () -> {}, control -> control.discardFrom(deadProcess));
   }
 
   /** Does not wait, because a slow process must not fail the step that killed another. */
@@ -105,8 +105,13 @@ public final class LinkFaults {
   }
 
   void applyRules(BoundStep bound, List<LinkRule> rules, AppliedStep applied) throws IOException {
+    // The error must reach the controller before its own timeout.
+    Duration timeout =
+        bound.followsPowerRemoval()
+            ? BoundStep.CUT_COMPLETION_TIMEOUT.minus(REPLY_TIMEOUT)
+            : REPLY_TIMEOUT;
     try {
-      callControls(() -> activeRules.addAll(rules), control -> control.addRules(rules));
+      callControls(timeout, () -> activeRules.addAll(rules), control -> control.addRules(rules));
     } finally {
       // The rules are active even if a process was too slow to confirm them.
       applied.addEffect(createEffect(bound, rules));
@@ -119,13 +124,14 @@ public final class LinkFaults {
     return new Effect() {
       @Override
       public List<StepEffect> countAffected() throws IOException {
-        callControls(() -> {}, control -> requestCounts(control, ruleIds));
+        callControls(REPLY_TIMEOUT, () -> {}, control -> requestCounts(control, ruleIds));
         return bound.targets().stream().flatMap(target -> sumCountsByPeer(bound, target)).toList();
       }
 
       @Override
       public void revertEffect() throws IOException {
         callControls(
+            REPLY_TIMEOUT,
             () -> activeRules.removeAll(rules),
             control -> requestEach(ruleIds, control::removeRules));
       }
@@ -177,7 +183,8 @@ public final class LinkFaults {
    * waits for the replies. A process that is stopped or still starting applies the request when it
    * runs.
    */
-  private void callControls(Runnable update, Function<LinkControl, CompletableFuture<Void>> request)
+  private void callControls(
+      Duration timeout, Runnable update, Function<LinkControl, CompletableFuture<Void>> request)
       throws IOException {
     List<BooleanSupplier> settled = new ArrayList<>();
     synchronized (this) {
@@ -191,9 +198,9 @@ public final class LinkFaults {
           });
     }
     if (!Polling.waitUntil(
-        REPLY_TIMEOUT, () -> settled.stream().allMatch(BooleanSupplier::getAsBoolean))) {
+        timeout, () -> settled.stream().allMatch(BooleanSupplier::getAsBoolean))) {
       throw new IOException(
-          "a process did not confirm a link rule within " + Durations.format(REPLY_TIMEOUT));
+          "a process did not confirm a link rule within " + Durations.format(timeout));
     }
   }
 }

@@ -20,11 +20,9 @@ import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
-import org.lossmeter.settings.action.LinkActions;
 import org.lossmeter.settings.action.ProcessActions;
 
 /**
@@ -162,20 +160,13 @@ public final class StepInjector {
         processes.stream()
             .map(
                 process ->
-                    healProcesses(formatSilenceId(process), List.of(process), RESTART_TIMEOUT)));
+                    healProcesses(
+                        BoundStep.formatSilenceId(process), List.of(process), RESTART_TIMEOUT)));
   }
 
   private BoundStep bindSilence(String target) {
     List<String> others = listAllProcesses().stream().filter(name -> !name.equals(target)).toList();
-    return new BoundStep(
-        formatSilenceId(target),
-        FaultStep.of(new LinkActions.Stall(Direction.BOTH)),
-        List.of(target),
-        others);
-  }
-
-  private static String formatSilenceId(String target) {
-    return "power/" + target + "/";
+    return BoundStep.bindSilence(target, others);
   }
 
   CompletableFuture<Void> discardHeldBytes(List<String> senders, boolean onOwnAgent) {
@@ -195,8 +186,38 @@ public final class StepInjector {
 
   /** Fails unless every agent that the step needs confirms it. */
   CompletableFuture<Void> sendStep(BoundStep bound) {
+    if (bound.followsPowerRemoval()) {
+      return completePowerCut(bound);
+    }
     Duration timeout = bound.step().parameters().mayBlock() ? RESTART_TIMEOUT : APPLY_TIMEOUT;
     return requireConfirmations(bound, timeout, agent -> agent.applyFault(bound, timeout));
+  }
+
+  private CompletableFuture<Void> completePowerCut(BoundStep part) {
+    List<AgentPort> required = findRequiredHosts(part.targets(), part.peers());
+    long deadlineNanos = timers.getNanos() + BoundStep.CUT_COMPLETION_TIMEOUT.toNanos();
+    return requireConfirmations(
+        part,
+        BoundStep.CUT_COMPLETION_TIMEOUT,
+        agent -> {
+          CompletableFuture<Void> reply = agent.applyFault(part, APPLY_TIMEOUT);
+          return required.contains(agent)
+              ? awaitWhileResponsive(agent, reply, deadlineNanos)
+              : reply;
+        });
+  }
+
+  /** Renews {@link #APPLY_TIMEOUT} until {@code deadlineNanos} while the agent answers probes. */
+  private CompletableFuture<Void> awaitWhileResponsive(
+      AgentPort agent, CompletableFuture<Void> reply, long deadlineNanos) {
+    CompletableFuture<Boolean> responsive = detectStall(agent, reply, APPLY_TIMEOUT.dividedBy(3));
+    return timers
+        .awaitReply(reply, APPLY_TIMEOUT)
+        .exceptionallyCompose(
+            failure ->
+                !reply.isDone() && responsive.getNow(false) && timers.getNanos() < deadlineNanos
+                    ? awaitWhileResponsive(agent, reply, deadlineNanos)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Void> requireConfirmations(
@@ -230,16 +251,21 @@ public final class StepInjector {
         });
   }
 
-  /** Tells a stalled agent from a slow command, before the command's own timeout. */
-  private void detectStall(AgentPort agent, CompletableFuture<?> reply, Duration probeTimeout) {
-    timers
+  /**
+   * Tells a stalled agent from a slow command, before the command's own timeout. Returns whether
+   * the agent has answered the command or a probe.
+   */
+  private CompletableFuture<Boolean> detectStall(
+      AgentPort agent, CompletableFuture<?> reply, Duration probeTimeout) {
+    return timers
         .awaitReply(reply.handle((value, failure) -> true), probeTimeout)
         .exceptionallyCompose(
             slow -> timers.awaitReply(agent.readUptime().thenApply(uptime -> true), probeTimeout))
-        .whenComplete(
-            (unused, failure) ->
-                agentStalled |=
-                    failure != null && Failures.unwrapFailure(failure) instanceof TimeoutException);
+        .exceptionally(
+            failure -> {
+              agentStalled |= Failures.unwrapFailure(failure) instanceof TimeoutException;
+              return false;
+            });
   }
 
   private List<AgentPort> findRequiredHosts(List<String> targets, List<String> peers) {

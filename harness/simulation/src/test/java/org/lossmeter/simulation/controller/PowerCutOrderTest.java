@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.settings.Action;
 
 class PowerCutOrderTest {
@@ -90,6 +91,35 @@ class PowerCutOrderTest {
 
     assertThat(invalidity.reason()).isEqualTo(Reason.HARNESS_FAILED);
     assertThat(invalidity.cause()).isEqualTo(Invalidity.Cause.STEP_FAILED);
+  }
+
+  /** The targets are stopped by then, and the work grows with their processes and files. */
+  @ParameterizedTest
+  @ValueSource(strings = {"link-stall", "fault"})
+  void responsiveAgentMayTakeLongerForThePartsAfterTheInstant(String slowPart) {
+    FakeTrial trial = createTrial("fsync", CUT_WITH_SURVIVOR);
+    trial.agent.stepListener =
+        part -> trial.agent.stepReplyDelayMillis = part.equals(slowPart) ? 20_000 : 0;
+
+    StepObservation cut = trial.runRound().steps().get(0);
+
+    assertThat(cut.status()).as(cut.detail()).isEqualTo(StepObservation.Status.APPLIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, TIMED_OUT, 30000", "false, AGENT_STALLED, 5000"})
+  void unansweredPartFailsEarlierIfItsAgentIsSilent(
+      boolean responsive, StepObservation.Failure expectedFailure, long expectedMillis) {
+    FakeTrial trial = createTrial("fsync", CUT_WITH_SURVIVOR);
+    trial.agent.failure = null;
+    trial.agent.droppedAction = Action.POWER_CUT;
+    trial.runAt(11_000, () -> trial.agent.reachable = responsive);
+    trial.runAt(17_000, () -> trial.agent.reachable = true);
+
+    StepObservation cut = trial.runRound().steps().get(0);
+
+    assertThat(cut.failure()).isEqualTo(expectedFailure);
+    assertThat(cut.endMillis()).isEqualTo(cut.startMillis() + expectedMillis);
   }
 
   private static FakeTrial createTrial(String ackPoint, String... steps) {
