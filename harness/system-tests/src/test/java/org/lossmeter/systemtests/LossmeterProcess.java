@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.awaitility.core.ConditionTimeoutException;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.agent.process.JavaCommands;
 import org.lossmeter.agent.process.JitMode;
@@ -21,6 +23,7 @@ import org.lossmeter.process.Commands;
 public final class LossmeterProcess implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+  private final long startNanos = System.nanoTime();
   private final Process process;
   private final Path stdoutFile;
   private final Path stderrFile;
@@ -81,10 +84,8 @@ public final class LossmeterProcess implements AutoCloseable {
 
   /** Fails at once if the process exits without {@code condition} becoming true. */
   public void waitUntil(Callable<Boolean> condition) throws Exception {
-    await().atMost(TIMEOUT).until(() -> !process.isAlive() || condition.call());
-    assertThat(process.isAlive() || condition.call())
-        .as("%s%s", readStderr(), readStdout())
-        .isTrue();
+    waitUntilTimeout(() -> !process.isAlive() || condition.call());
+    assertThat(process.isAlive() || condition.call()).as("%s", describeRun()).isTrue();
   }
 
   public void awaitStderr(String text) throws Exception {
@@ -94,14 +95,34 @@ public final class LossmeterProcess implements AutoCloseable {
   /** Waits for the process to exit, and checks its exit code. */
   public LossmeterProcess awaitExit(int expectedExitCode) throws IOException {
     try {
-      await().atMost(TIMEOUT).until(() -> !process.isAlive());
+      waitUntilTimeout(() -> !process.isAlive());
     } finally {
       close();
     }
-    assertThat(process.exitValue())
-        .as("%s%s", readStderr(), readStdout())
-        .isEqualTo(expectedExitCode);
+    assertThat(process.exitValue()).as("%s", describeRun()).isEqualTo(expectedExitCode);
     return this;
+  }
+
+  private void waitUntilTimeout(Callable<Boolean> condition) throws IOException {
+    try {
+      await().atMost(TIMEOUT).until(condition);
+    } catch (ConditionTimeoutException e) {
+      throw new AssertionError(describeRun(), e);
+    }
+  }
+
+  /** The first line stands alone, because Maven's summary of a failure marks only that one. */
+  private String describeRun() throws IOException {
+    String stdout = readStdout();
+    String stderr = readStderr();
+    return "%s after %d s at a load average of %.0f: %s%n%s%s"
+        .formatted(
+            process.isAlive() ? "still running" : "exit code " + process.exitValue(),
+            Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+            ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
+            OutputSummary.summarizeOutput(stdout, stderr),
+            stderr,
+            stdout);
   }
 
   /** Sends SIGINT to the process group, as a terminal does on Ctrl-C. */
