@@ -95,5 +95,5 @@ These ran through `benchmarks/power_cuts.py` as an unprivileged user on an overl
 | `everysec` under `disk-stall`, torn | 4 of 4, and 4 of 4 with an fsync of 150 µs | |
 
 Two rounds each of `disk-error` and `disk-full` on PostgreSQL, MySQL and Redis had their effect and lost nothing. One further cut failed because
-its processes were not seen to stop within 3 s, probably for lack of a core. A thread with a pending SIGSTOP now counts as stopped.
+its processes were not seen to stop within 3 s, probably because of [an exit during the cut](bugs/exit-during-power-cut.md). A thread with a pending SIGSTOP now counts as stopped.
 Eight kills by `benchmarks/agent_kills.py` left no process or mount.

@@ -78,3 +78,21 @@ Not built:
 - **Shared initialized data directories.** An installation takes 2 CPU-seconds, and its script holds the attempt's password, so the product would need a path for tests alone.
 - **`/dev/shm`.** The adapters refuse a user's data directory under that path, and some tests name their temporary directory.
 - **`nice` as the only isolation.** With the kernel's autogroups it ranks only the processes of one session, and each trial has its own.
+
+## Fewer trials at once
+
+A trial of PostgreSQL with a power cut uses 34 CPU-seconds in 26 s. Copies of it ran on a tmpfs and 6 cores of a busy machine:
+
+| Trials at once | Each takes, s | Failed |
+|---|--:|---|
+| 5 | 48 to 58 | 0 of 26 |
+| 9 | 77 to 135 | 0 of 18 |
+| 9, beside 12 busy loops | 84 to 213 | 6 of 12: [a timeout of the cut](bugs/slow-power-cut.md), too few acks, or a ledger that lost its majority while the JVMs started |
+
+The script had saturated the cores in its first half, and left most of them idle in its last nine minutes. The system tests now run seven at once instead of
+twelve, and the simulations follow `mvn verify`. By the times above, neither becomes the critical path.
+
+The one failure of CI had [another cause](bugs/exit-during-power-cut.md), and its log could not show it: Maven marks only the first line of a message with `[ERROR]`.
+That line now has the exit code, the verdict, its reasons and the load average, and `.ci/print-failures` ends the log with one line for each failed test.
+
+Under overload, the dump of the class data archive did not finish within any trial, because it runs under `nice`. Every later trial started without the archive.
