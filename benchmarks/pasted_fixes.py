@@ -52,11 +52,6 @@ BLANK_PRIMARY = [
     "failover.detection_timeout=15s",
 ]
 STALE_REPLICA = [f"fault.steps=[{{action: link-stall, target: primary, peers: replica-1}}, {WAIT}, {KILL}]"]
-# Without a synchronous standby, Patroni promotes no node by itself.
-FORCED_PROMOTION = [
-    "fault.steps=[{action: link-reset, target: primary, peers: replicas}, {action: wait, duration: 12s},"
-    f" {KILL}, {{action: promote, target: replica-1}}]"
-]
 CANCEL = [*STALL, "load.timeout=500ms", "load.on_timeout=cancel"]
 PATRONI = ["failover.manager=patroni"]
 WITH_WAIT = ["replication.mode=semi-sync"]
@@ -119,7 +114,7 @@ CASES = {
     "postgresql-writable-restart": ("", [*RETURNED_PRIMARY, "failover.restart_as_primary=true"]),
     "postgresql-oldest-async": ("synchronous_commit = off\n", STALL),
     "patroni-async": (PATRONI_FILE, STALL + PATRONI),
-    "patroni-not-strict": (PATRONI_FILE + "    synchronous_mode: true\n", FORCED_PROMOTION + PATRONI),
+    "patroni-not-strict": (PATRONI_FILE + "    synchronous_mode: true\n", CANCEL + PATRONI),
     "patroni-local": (
         PATRONI_FILE + "    postgresql:\n      parameters:\n        synchronous_commit: local\n",
         STALL + PATRONI,

@@ -95,6 +95,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [Running real servers: user, directories and disk faults](server-launch.md)
 - [Which server settings contradict a result](server-settings.md)
 - [Supported versions, and fixes that are valid in the user's file](server-version-ranges.md)
+- [Each suggested fix, pasted into the user's file](pasted-fixes.md)
 - [Several versions in one trial](mixed-versions.md)
 - [Observing replication](observed-replication.md)
 - [A capture is rendered as server files](capture.md)

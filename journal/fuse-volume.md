@@ -97,3 +97,38 @@ These ran through `benchmarks/power_cuts.py` as an unprivileged user on an overl
 Two rounds each of `disk-error` and `disk-full` on PostgreSQL, MySQL and Redis had their effect and lost nothing. One further cut failed because
 its processes were not seen to stop within 3 s, probably because of [an exit during the cut](bugs/exit-during-power-cut.md). A thread with a pending SIGSTOP now counts as stopped.
 Eight kills by `benchmarks/agent_kills.py` left no process or mount.
+
+## 300 safe cuts
+
+These ran on 95ab930d through `benchmarks/power_cuts.py`, as the user `nobody`, with five trials at a time on five cores. Each had three
+nodes and 8 clients at 40 to 200 writes a second. No trial was repeated or left out.
+
+| Cut of all nodes | Cuts that lost acks | Writes lost in one cut |
+|---|--:|--:|
+| Safe PostgreSQL 18: 55 of `cluster-power-cut`, 45 with torn writes | 0 of 100 | 0 |
+| Safe MySQL 9.6: 20 of `cluster-power-cut`, 50 with torn writes, of which 10 with `O_DIRECT_NO_FSYNC` | 0 of 70 | 0 |
+| Safe Redis: 60 of `cluster-power-cut`, 70 with torn writes | 0 of 130 | 0 |
+| `remote_write` | 20 of 20 | 3 to 7 |
+| `sync_binlog=0` | 11 of 15 | 1 or 2 |
+| `everysec` | 20 of 20 | 2 to 43 |
+| `everysec` under `disk-stall` | 15 of 15 | 85 to 153 |
+
+All 300 safe rounds were `zero_loss`. Three of the four cuts that lost nothing under `sync_binlog=0` were inconclusive, because the new primary acknowledged no write.
+The replicas logged that their source lacked the binary logs that they needed.
+
+A safe cut tests little unless there are unsynced bytes. The volume dropped some at every cut of a PostgreSQL node, 207 of 210 of a MySQL node, and only 36 of 390 of a Redis node.
+It tore a write in 135 of 135, 10 of 150 and 6 of 210 cuts of a node that allowed it.
+
+**A survivor's link.** The primary and one replica were cut, and replicas confirmed on receipt. If the cut held back any byte for the other replica, it would lose the
+writes that only the cut replica had confirmed, as the stall of 0.3.0 did. The control delays that link by 40 ms, to show that the trial can see this.
+
+| Cuts that lost acks | Healthy survivor | Delayed survivor |
+|---|--:|--:|
+| PostgreSQL | 0 of 20 | |
+| MySQL | 0 of 15 | 5 of 8 |
+| Redis | 0 of 20 | 8 of 8 |
+
+With the fixes ffe2683e and 55c8c880 added, three cuts of a safe Patroni cluster lost nothing, and 11 kills by `benchmarks/agent_kills.py` left no process or mount.
+
+**Not fixed: `rename-of-open-file`.** The kernel still holds the file's pages when the RENAME request arrives. The volume would have to fetch them with
+`FUSE_NOTIFY_RETRIEVE` and defer its reply, or run in the slow mode. Neither was tried.
