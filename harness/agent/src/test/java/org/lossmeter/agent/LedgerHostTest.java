@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.SettingsLoader;
@@ -34,6 +35,22 @@ class LedgerHostTest extends AgentFixture {
     startAttempt(SECOND, SETTINGS, LEDGER);
     host = ProcessHandle.of(awaitNode(FIRST, 1).pid()).orElseThrow();
     assertThat(awaitNode(SECOND, 1).pid()).isEqualTo(host.pid());
+  }
+
+  /** The processes are read last, and their CPU time never falls. */
+  @Test
+  void attemptsTogetherCountTheAgentAndTheHostOnce() {
+    AttemptStatus first = api.getAttempt(FIRST).join();
+    AttemptStatus second = api.getAttempt(SECOND).join();
+    ProcessHandle agent = ProcessHandle.current();
+
+    assertThat(first.agentCpuNanos() + second.agentCpuNanos())
+        .isBetween(1L, OsProcesses.readCpuNanos(agent));
+    assertThat(first.processes().get(0).cpuNanos() + second.processes().get(0).cpuNanos())
+        .isBetween(1L, OsProcesses.readCpuNanos(host));
+    // The kernel's count of resident pages is approximate.
+    assertThat(second.agentPeakResidentBytes())
+        .isBetween(1L, OsProcesses.readPeakResidentBytes(agent) * 3 / 4);
   }
 
   @Test

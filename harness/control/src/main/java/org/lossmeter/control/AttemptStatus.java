@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One agent's view of an attempt.
  *
  * @param progress null except on the controller's agent
- * @param agentCpuNanos the CPU time of the agent's whole process
+ * @param agentCpuNanos this attempt's share of the CPU time of the agent's process
+ * @param agentPeakResidentBytes its share of that process's peak memory
  * @param faultBegan whether a controller has called {@link AgentApi#recordFaultStart} here
  * @param segmentCount the size of {@link AgentApi#listSegments}
  */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.agent.network.NetworkBackend;
 import org.lossmeter.agent.network.ProxyBackend;
-import org.lossmeter.agent.process.OsProcesses;
 import org.lossmeter.agent.process.ProcessFiles;
+import org.lossmeter.agent.process.SharedUsage;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
@@ -50,6 +50,7 @@ public final class Attempt {
   private final String attemptId;
   private final AttemptFiles files;
   private final AgentContext context;
+  private final SharedUsage.Share agentUsage;
   private final RunningFindings findings = new RunningFindings();
 
   private final ChangeCounter changes = new ChangeCounter();
@@ -83,7 +84,7 @@ public final class Attempt {
     this.attemptId = attemptId;
     this.files = files;
     this.context = context;
-
+    this.agentUsage = context.usage().createShare();
     this.network = new ProxyBackend(context.options(), context.group().next());
   }
 
@@ -93,6 +94,7 @@ public final class Attempt {
     selectNetwork(settings);
     // The contact timeout also frees the ports of a reservation that fails halfway.
     state = new State(List.of(), null, true);
+    agentUsage.setActive(true);
     startContactTimeout();
     List<Endpoint> addresses = new ArrayList<>();
     for (String node : portNodes) {
@@ -164,6 +166,7 @@ public final class Attempt {
       clusterLock = createClusterLock(plan);
       if (isResumable() && abort == null) {
         resumed = true;
+        agentUsage.setActive(true);
         startContactTimeout();
 
         for (Endpoint address : state.addresses()) {
@@ -186,6 +189,7 @@ public final class Attempt {
   public synchronized void suspendAttempt() throws IOException {
     if (state.active()) {
       state = new State(state.addresses(), state.plan(), false);
+      agentUsage.setActive(false);
       files.recordEndTime();
       try {
         if (deployment != null) {
@@ -388,8 +392,8 @@ public final class Attempt {
         current == null ? List.of() : current.listStatuses(),
         files.getCommittedDigest(),
         Set.copyOf(confirmedSteps),
-        OsProcesses.readCpuNanos(ProcessHandle.current()),
-        OsProcesses.readPeakResidentBytes(ProcessHandle.current()),
+        agentUsage.readCpuNanos(),
+        agentUsage.readPeakResidentBytes(),
         // An unreadable directory is no evidence that the fault never began.
         !Files.notExists(resolveMarker(FAULT_MARKER)),
         current == null ? List.of() : current.listFailures(),

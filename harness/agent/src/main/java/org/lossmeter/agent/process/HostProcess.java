@@ -37,14 +37,14 @@ final class HostProcess {
   private final ProcessTree tree;
   private final LineMultiplexer multiplexer;
   private final Set<Instance> instances = new HashSet<>();
+  private final SharedUsage usage;
   private long nextChannelId;
-  private long sampledCpuNanos;
-  private int maxInstanceCount;
   private boolean killed;
   private boolean exited;
 
   HostProcess(ProcessTree tree) {
     this.tree = tree;
+    usage = new SharedUsage(tree::readCpuNanos, tree::readPeakResidentBytes);
     multiplexer = new LineMultiplexer(tree.getRoot().getOutputStream());
   }
 
@@ -61,10 +61,9 @@ final class HostProcess {
 
   /** If the host has exited, the new instance exits too. */
   synchronized ProcessSet startInstance(RoleHost.Launch launch) {
-    divideCpuTime();
     Instance instance = new Instance(multiplexer.openChannel(nextChannelId));
     instances.add(instance);
-    maxInstanceCount = Math.max(maxInstanceCount, instances.size());
+    instance.share.setActive(true);
     new PrintStream(instance.getOutputStream(), false, UTF_8)
         .println(new String(Json.toBytes(launch), UTF_8));
     instance
@@ -106,7 +105,7 @@ final class HostProcess {
     boolean last;
     int exitCode;
     synchronized (this) {
-      divideCpuTime();
+      instance.share.setActive(false);
       instances.remove(instance);
       exitCode = instance.closeRequested ? KILLED_EXIT_CODE : FAILED_EXIT_CODE;
       last = instances.isEmpty();
@@ -140,7 +139,7 @@ final class HostProcess {
   }
 
   private synchronized void killHost() {
-    divideCpuTime();
+    usage.divideCpuTime();
     killed = true;
     tree.killMembers();
   }
@@ -149,19 +148,12 @@ final class HostProcess {
     return OsProcesses.isStopped(tree.getRoot().toHandle());
   }
 
-  /** Gives each instance an equal share of the CPU time since the last call. */
-  private synchronized void divideCpuTime() {
-    long newNanos = Math.max(0, tree.readCpuNanos() - sampledCpuNanos);
-    instances.forEach(instance -> instance.cpuNanos += newNanos / instances.size());
-    sampledCpuNanos += instances.isEmpty() ? 0 : newNanos;
-  }
-
   /** An instance as a process. Its PID and signals are the host's. */
   private final class Instance extends Process implements ProcessSet {
     final LineMultiplexer.Channel channel;
     final CompletableFuture<Integer> exit = new CompletableFuture<>();
+    final SharedUsage.Share share = usage.createShare();
     boolean closeRequested;
-    long cpuNanos;
 
     Instance(LineMultiplexer.Channel channel) {
       this.channel = channel;
@@ -193,17 +185,12 @@ final class HostProcess {
 
     @Override
     public long readCpuNanos() {
-      synchronized (HostProcess.this) {
-        divideCpuTime();
-        return cpuNanos;
-      }
+      return share.readCpuNanos();
     }
 
     @Override
     public long readPeakResidentBytes() {
-      synchronized (HostProcess.this) {
-        return tree.readPeakResidentBytes() / maxInstanceCount;
-      }
+      return share.readPeakResidentBytes();
     }
 
     @Override

@@ -5,6 +5,7 @@ import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.OrphanWatchdog;
+import org.lossmeter.agent.process.SharedUsage;
 
 /** What all attempts of one agent share. */
 public record AgentContext(
@@ -12,4 +13,5 @@ public record AgentContext(
     EventLoopGroup group,
     OrphanWatchdog watchdog,
     LedgerHosts ledgerHosts,
+    SharedUsage usage,
     ClusterReservations clusterReservations) {}

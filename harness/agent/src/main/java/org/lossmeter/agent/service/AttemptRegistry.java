@@ -21,6 +21,7 @@ import org.lossmeter.agent.attempt.OfflineAttempts;
 import org.lossmeter.agent.process.ClassArchive;
 import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.OrphanWatchdog;
+import org.lossmeter.agent.process.SharedUsage;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.process.BlockingTasks;
@@ -41,7 +42,12 @@ public final class AttemptRegistry {
     OrphanWatchdog watchdog = new OrphanWatchdog(options.dataDirectory().resolve("processes"));
     this.context =
         new AgentContext(
-            options, group, watchdog, new LedgerHosts(watchdog), new ClusterReservations());
+            options,
+            group,
+            watchdog,
+            new LedgerHosts(watchdog),
+            SharedUsage.ofCurrentProcess(),
+            new ClusterReservations());
     this.directory =
         Files.createDirectories(options.dataDirectory().resolve(OfflineAttempts.DIRECTORY_NAME));
     for (String attemptId : new OfflineAttempts(options.dataDirectory()).listAttemptIds()) {

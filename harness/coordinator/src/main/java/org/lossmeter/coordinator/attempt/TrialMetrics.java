@@ -22,7 +22,7 @@ import org.lossmeter.result.TrialResult;
  *     result's {@link Diagnosis}
  * @param setupMillis from the first request to an agent until the load runs
  * @param phaseMillis the controller's own timing of its phases
- * @param roles by role; {@code agent} includes the agents' work for concurrent attempts
+ * @param roles by role; concurrent attempts have equal shares of an agent or a ledger node's JVM
  * @param workers by ledger stream, with the ack-to-commit and write latencies
  */
 @RecordBuilder
