@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class AttemptAgents {
   private final Fleet fleet;
   private final String attemptId;
   private final Set<Endpoint> agents;
+  private final Set<Endpoint> retiredAgents = new HashSet<>();
 
   public AttemptAgents(Fleet fleet, String attemptId, Collection<Endpoint> agents) {
     this.fleet = fleet;
@@ -96,6 +98,14 @@ public final class AttemptAgents {
             JOIN_TIMEOUT,
             api -> api.prepareAttempt(fleet.getGeneration(), attemptId, settings, portNodes));
     return recordErrors(replies).values().values().stream().flatMap(List::stream).findFirst();
+  }
+
+  /**
+   * Omits the failures of {@code agent}, whose only process was replaced, from later operations on
+   * all agents. It is probably unreachable or has an empty disk, and stops the attempt by itself.
+   */
+  void retireAgent(Endpoint agent) {
+    retiredAgents.add(agent);
   }
 
   /** Includes the agents whose ledger node was replaced. */
@@ -204,12 +214,17 @@ public final class AttemptAgents {
                           ? directory
                           : directory.resolve(agent.host() + "-" + agent.port()))));
     }
-    return recordErrors(replies);
+    return recordErrors(omitRetiredFailures(replies));
   }
 
   private <T> Replies<T> runOperation(
       Collection<Endpoint> recipients, Function<AgentApi, CompletableFuture<T>> request) {
-    return recordErrors(callApi(recipients, OPERATION_TIMEOUT, request));
+    return recordErrors(omitRetiredFailures(callApi(recipients, OPERATION_TIMEOUT, request)));
+  }
+
+  private <T> Replies<T> omitRetiredFailures(Replies<T> replies) {
+    replies.failures().keySet().removeAll(retiredAgents);
+    return replies;
   }
 
   /** Covers the errors that agents report. Heartbeats cover the agents that are unreachable. */

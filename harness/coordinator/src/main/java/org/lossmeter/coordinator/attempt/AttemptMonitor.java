@@ -240,7 +240,11 @@ final class AttemptMonitor {
   private void superviseLedger(AttemptPoll poll, Duration elapsed) throws IOException {
     Optional<ProcessPlan> replaced = ledgerReplacer.replaceLostNode(poll, elapsed);
     if (replaced.isPresent()) {
-      state.removeStatus(replaced.get().agent());
+      Endpoint formerAgent = replaced.get().agent();
+      state.removeStatus(formerAgent);
+      if (!supervisor.getPlan().getAgents().contains(formerAgent)) {
+        agents.retireAgent(formerAgent);
+      }
       agentsWithOldPlan.addAll(agents.getAgents());
     }
   }

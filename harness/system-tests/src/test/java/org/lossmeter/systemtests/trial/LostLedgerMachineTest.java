@@ -118,6 +118,27 @@ class LostLedgerMachineTest {
     }
   }
 
+  @Test
+  void replacedMachineCausesNoErrorAtTheEnd() throws Exception {
+    startAgents(AGENT_COUNT + 1);
+    try (RunningTrial trial =
+        new RunningTrial(
+            directory,
+            "--inventory=inventory.yaml",
+            "--credentials=credentials",
+            "placement=compact",
+            "load.duration=10m",
+            "fault.at=9m",
+            "ledger.quorum_timeout=10s")) {
+      signalMachine(trial.awaitLoad().get("ledger-1"), "KILL");
+      trial.process.awaitStderr("Replacing ledger-1");
+      trial.process.getHandle().destroy();
+
+      trial.awaitResult(4);
+      assertThat(trial.process.readStderr()).doesNotContain("failed on agent");
+    }
+  }
+
   private static boolean hasReplacementCaughtUp(RunningTrial trial, ProcessHandle former)
       throws IOException {
     for (JsonNode process : trial.readJson("processes.json").get("processes")) {
