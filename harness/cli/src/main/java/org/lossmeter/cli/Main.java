@@ -2,6 +2,7 @@ package org.lossmeter.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
@@ -31,31 +32,32 @@ import picocli.CommandLine.TypeConversionException;
       "3:loss: an acknowledged write is missing from the new primary",
       "4:invalid: no count can be trusted",
       "5:inconclusive: no loss was found, but the evidence does not prove zero loss"
-    },
-    subcommands = {
-      DemoCommand.class,
-      CaptureCommand.class,
-      TrialCommand.class,
-      CampaignCommand.class,
-      StatusCommand.class,
-      ConfirmCommand.class,
-      AnalyzeCommand.class,
-      WritesCommand.class,
-      ReportCommand.class,
-      CompareCommand.class,
-      ReproduceCommand.class,
-      VerifyCommand.class,
-      LedgerCommand.class,
-      DataCommand.class,
-      AgentCommand.class,
-      CredentialsCommand.class,
-      CompletionCommand.class,
     })
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          CaptureCommand.class,
+          TrialCommand.class,
+          CampaignCommand.class,
+          StatusCommand.class,
+          ConfirmCommand.class,
+          AnalyzeCommand.class,
+          WritesCommand.class,
+          ReportCommand.class,
+          CompareCommand.class,
+          ReproduceCommand.class,
+          VerifyCommand.class,
+          LedgerCommand.class,
+          DataCommand.class,
+          AgentCommand.class,
+          CredentialsCommand.class,
+          CompletionCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
-    int exitCode = createCommandLine().execute(args);
+    int exitCode = createCommandLine(selectSubcommands(args)).execute(args);
     System.exit(exitCode == ExitCode.OK ? checkOutput() : exitCode);
   }
 
@@ -74,8 +76,24 @@ public final class Main {
 
   /** Returns the parser with its type converters and error handlers. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  /** Returns the subcommands that {@code args} need. Inspecting all of them takes 0.2 s. */
+  static List<Class<?>> selectSubcommands(String... args) {
+    return SUBCOMMANDS.stream()
+        .filter(type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+        .filter(type -> type != CompletionCommand.class)
+        .findFirst()
+        .<List<Class<?>>>map(List::of)
+        .orElse(SUBCOMMANDS);
+  }
+
+  static CommandLine createCommandLine(List<Class<?>> subcommands) {
     ErrorReporter errorReporter = new ErrorReporter();
-    return new CommandLine(new Main())
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .registerConverter(Duration.class, Main::parseDuration)
         .registerConverter(Endpoint.class, Endpoint::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)

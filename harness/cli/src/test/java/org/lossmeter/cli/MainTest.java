@@ -27,6 +27,13 @@ class MainTest {
   }
 
   @Test
+  void inspectsOnlyTheNamedSubcommand() {
+    assertThat(Main.selectSubcommands("status", "trial")).containsExactly(StatusCommand.class);
+    assertThat(executeCommand("statu")).isEqualTo(2);
+    assertThat(output.toString()).contains("Did you mean: lossmeter status");
+  }
+
+  @Test
   void completesSubcommandOptions() {
     assertThat(executeCommand("completion")).isZero();
     assertThat(output.toString()).contains("_picocli_lossmeter_campaign", "--resume");
@@ -93,6 +100,9 @@ class MainTest {
             .map(word -> word.equals("OUT") ? directory.resolve("out").toString() : word)
             .toArray(String[]::new);
     PrintWriter writer = new PrintWriter(output);
-    return Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+    return Main.createCommandLine(Main.selectSubcommands(arguments))
+        .setOut(writer)
+        .setErr(writer)
+        .execute(arguments);
   }
 }

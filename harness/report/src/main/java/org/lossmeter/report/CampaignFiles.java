@@ -1,5 +1,7 @@
 package org.lossmeter.report;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,10 +57,10 @@ public final class CampaignFiles {
     }
     byte[] content = Files.readAllBytes(file);
     try {
-      JsonNode document = Json.fromBytes(content, JsonNode.class);
-      int formatVersion = document.path("format_version").asInt();
+      int formatVersion = parseFormatVersion(content);
       if (LegacyImporter.isLegacyFormat(formatVersion)) {
-        return new LegacyCampaign(campaignDirectory, document).importCampaign();
+        return new LegacyCampaign(campaignDirectory, Json.fromBytes(content, JsonNode.class))
+            .importCampaign();
       }
       if (formatVersion != CampaignResult.FORMAT_VERSION) {
         throw new UsageException(
@@ -84,11 +86,29 @@ public final class CampaignFiles {
 
   /** Returns the {@code campaign.json} that {@link #read} accepted, if it has an earlier format. */
   static Optional<LegacyCampaign> findLegacyCampaign(Path campaignDirectory) throws IOException {
-    JsonNode document =
-        Json.fromBytes(
-            Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON)), JsonNode.class);
-    return LegacyImporter.isLegacyFormat(document.path("format_version").asInt())
-        ? Optional.of(new LegacyCampaign(campaignDirectory, document))
+    byte[] content = Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON));
+    return LegacyImporter.isLegacyFormat(parseFormatVersion(content))
+        ? Optional.of(
+            new LegacyCampaign(campaignDirectory, Json.fromBytes(content, JsonNode.class)))
         : Optional.empty();
+  }
+
+  /** Reads no further than the property, which is the first of megabytes. Returns 0 without it. */
+  private static int parseFormatVersion(byte[] content) {
+    try (JsonParser parser = Json.getMapper().createParser(content)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new IllegalArgumentException("expected a JSON object");
+      }
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        if (name.equals("format_version")) {
+          return parser.getValueAsInt();
+        }
+        parser.skipChildren();
+      }
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 }
