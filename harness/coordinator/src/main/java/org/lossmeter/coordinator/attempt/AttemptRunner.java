@@ -87,6 +87,7 @@ public final class AttemptRunner {
   public TrialResult runAttempt(Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
     info.writeTo(directory);
+    context.fleet().awaitStartPermit();
     AttemptPlan plan;
     try {
       plan = preparePlan();

@@ -62,6 +62,7 @@ public final class Fleet implements Closeable {
   private final @Nullable LocalAgent localAgent;
   private final Heartbeats heartbeats;
   private final ClusterOwners clusterOwners;
+  private final RateLimiter startLimiter = new RateLimiter(System.nanoTime());
 
   /** Separate from the heartbeats' thread, because reading the inventory can block. */
   private final ScheduledExecutorService inventoryTimer =
@@ -267,6 +268,11 @@ public final class Fleet implements Closeable {
   public Duration computePollDelay() {
     long intervalMillis = 1_000L * reservations.countReservations() / MAX_POLLS_PER_SECOND;
     return Duration.ofMillis(Math.max(0, Math.min(MAX_POLL_DELAY_MILLIS, intervalMillis - 1_000)));
+  }
+
+  /** Blocks until another attempt may start. */
+  public void awaitStartPermit() throws InterruptedException {
+    startLimiter.awaitPermit();
   }
 
   /** Withholds new trials from a machine that failed an attempt, for longer each time. */

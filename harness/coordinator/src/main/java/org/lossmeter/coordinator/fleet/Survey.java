@@ -32,10 +32,14 @@ record Survey(Duration baseTimeout, Duration allowance, Duration maxTimeout) {
       CompletableFuture<T> result = new CompletableFuture<>();
       result.whenComplete((value, failure) -> completions.release());
       calls.put(agent, result);
-      sendRequest(agent, request, result);
     }
     Duration timeout = baseTimeout;
     try {
+      RateLimiter handshakeLimiter = new RateLimiter(System.nanoTime());
+      for (Map.Entry<Endpoint, CompletableFuture<T>> call : calls.entrySet()) {
+        handshakeLimiter.awaitPermit();
+        sendRequest(call.getKey(), request, call.getValue());
+      }
       for (int pendingCount = calls.size(); pendingCount > 0; pendingCount--) {
         timeout = baseTimeout.plus(allowance.multipliedBy(pendingCount));
         timeout = timeout.compareTo(maxTimeout) < 0 ? timeout : maxTimeout;
