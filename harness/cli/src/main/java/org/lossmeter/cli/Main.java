@@ -7,6 +7,7 @@ import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.coordinator.status.StatusReading;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -57,7 +58,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    int exitCode = createCommandLine(selectSubcommands(args)).execute(args);
+    List<Class<?>> subcommands = selectSubcommands(args);
+    if (subcommands.equals(List.of(StatusCommand.class))) {
+      StatusReading.preloadDeserializers();
+    }
+    int exitCode = createCommandLine(subcommands).execute(args);
     System.exit(exitCode == ExitCode.OK ? checkOutput() : exitCode);
   }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.campaign.CampaignProgress;
@@ -32,6 +33,18 @@ import org.lossmeter.result.TrialSummary;
  */
 public record StatusReading(
     CampaignSnapshot snapshot, @Nullable CampaignProgress progress, List<String> problems) {
+
+  /** Starts building the JSON deserializers of {@link #read}, which takes a new JVM 0.5 s. */
+  public static void preloadDeserializers() {
+    Thread thread =
+        new Thread(
+            () ->
+                List.of(CampaignProgress.class, CampaignResult.class, CampaignManifest.class)
+                    .forEach(Json.getMapper()::readerFor),
+            "preload");
+    thread.setDaemon(true);
+    thread.start();
+  }
 
   /** Returns empty while a coordinator is {@code running} and has published no result. */
   public static Optional<StatusReading> read(Path directory, boolean running) throws IOException {
