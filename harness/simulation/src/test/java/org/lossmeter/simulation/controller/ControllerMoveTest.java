@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -91,6 +92,26 @@ class ControllerMoveTest {
     withoutElection.runAt(100_000, withoutElection::moveController);
 
     assertThat(withoutElection.runToRecording().invalidity().reason()).isEqualTo(Reason.NO_PRIMARY);
+  }
+
+  /** Without a move, such an attempt ends within 70 s; see {@link MachineFailureTest}. */
+  @Test
+  void silenceBeforeTheMoveCountsTowardsTheLoss() {
+    FakeTrial moved = new FakeTrial("load.duration=5m", "fault.at=4m");
+    FakeAgent workerAgent = moved.moveToOwnAgent("worker-1");
+    workerAgent.failure = null;
+    moved.runAt(27_000, moved::killController);
+    moved.runAt(27_000, () -> workerAgent.reachable = false);
+    moved.runAt(53_000, moved::moveController);
+
+    assertThat(moved.runToInvalidity().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    KnownIssue.expectFailure(
+        "silence-before-move",
+        "virtual milliseconds of silence",
+        () ->
+            assertThat(moved.simulator.getNowMillis() - 27_000)
+                .as("virtual milliseconds of silence")
+                .isLessThanOrEqualTo(70_000));
   }
 
   private List<Integer> runAndListDisturbedRounds() {
