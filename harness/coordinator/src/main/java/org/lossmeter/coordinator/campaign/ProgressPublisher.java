@@ -66,6 +66,13 @@ final class ProgressPublisher {
                   Numbers.formatCount(summary.counts().countAcknowledged())));
     }
     details.addAll(summary.reasonDetails());
+    queue
+        .findOpenChain(completion.key().trialId())
+        .ifPresent(
+            chain ->
+                details.add(
+                    "the finished rounds count, and a continuation runs the remaining %s of %s"
+                        .formatted(chain.countRemainingRounds(), chain.origin().plannedRounds())));
     context.logLine(
         "[%s/%s] %s, attempt %s: %s (%s)"
             .formatted(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -96,6 +97,12 @@ final class TrialQueue {
       }
     }
     return trials;
+  }
+
+  /** Returns the attempts whose remaining rounds the trial's next attempt runs, if any. */
+  Optional<AttemptChain> findOpenChain(String trialId) {
+    Entry entry = getEntry(trialId);
+    return entry.needsAttempt ? Optional.ofNullable(entry.openChain) : Optional.empty();
   }
 
   /** Returns every trial that is expected to start, with its planned rate. */

@@ -90,6 +90,8 @@ class LostMachineTest {
     int keptCount = attempts.get(0).evidence().rounds().conclusive();
     assertThat(keptCount).isPositive();
     assertThat(attempts.get(1).evidence().rounds().planned()).isEqualTo(4 - keptCount);
+    assertThat(campaign.readStderr())
+        .contains("a continuation runs the remaining " + (4 - keptCount) + " of 4");
     assertThat(result.totals().failovers()).isEqualTo(4);
     assertThat(result.totals().uncountedFaults()).isEqualTo(1);
     assertThat(result.totals().hasUpperBound()).isTrue();
