@@ -62,5 +62,5 @@ Valkey missed the limit of twice the fifth round with 2.10, and had 1.81 at 51 m
 - Valkey's restore is the server's own work: it loads its file, resynchronizes fully and rewrites the file, at about 0.4 µs per row. Its read is one thread
   of the server. 200 million rows would take over two minutes per round.
 - After the deletion, two PostgreSQL rounds took 178 and 198 s. A mismatch causes a complete read, a new cursor and a complete check of the restored node, the last two through the index.
-- Four PostgreSQL restores fell back to a full copy, because the rewound node did not reach the primary's position. The cause was not examined.
+- Four PostgreSQL restores fell back to a full copy, because the rewound node did not reach the primary's position. The likely cause [was fixed later](bugs/rewound-standby-copied.md).
 - The gaps between a cursor's ranges cost one index probe each, and grow by one per client and round.

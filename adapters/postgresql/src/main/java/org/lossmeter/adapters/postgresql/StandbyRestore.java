@@ -31,6 +31,12 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
   /** A standby that neither streams nor replays anything for this long cannot follow. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * A rewound or copied node has not diverged. It streams only after it has replayed the copied
+   * WAL, and retries a refused connection after 5 s.
+   */
+  private static final Duration COPY_PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
   /** Exists while the data directory is unusable, and holds the node's term meanwhile. */
   private static final String SAVED_TERM_FILE = "restore.conf";
 
@@ -50,7 +56,8 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
       rebuildData(source, serverProgram, new IOException("a wipe step changed its files"));
       return;
     }
-    if (Files.exists(directory.resolveLocalPath(STANDBY_FILE)) && startAndFollow(target)) {
+    if (Files.exists(directory.resolveLocalPath(STANDBY_FILE))
+        && startAndFollow(target, PROGRESS_TIMEOUT)) {
       return;
     }
     if (!startOnOwnTimeline()) {
@@ -188,7 +195,7 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
     directory.writeFile(STANDBY_FILE, "");
     Files.delete(savedTerm);
     DurableFiles.syncParent(savedTerm);
-    if (!startAndFollow(target)) {
+    if (!startAndFollow(target, COPY_PROGRESS_TIMEOUT)) {
       throw new IOException(
           request.node().name()
               + " does not replay the WAL of "
@@ -199,7 +206,7 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
   }
 
   /** Returns whether the node streams the timeline of {@code target} and has replayed up to it. */
-  private boolean startAndFollow(Position target) throws IOException {
+  private boolean startAndFollow(Position target, Duration progressTimeout) throws IOException {
     return startStandby()
         && pool.runQuery(
             request.node().name(),
@@ -207,16 +214,17 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
             session -> {
               ServerSession server = new ServerSession(session, QUERY_TIMEOUT);
               server.reloadConfiguration();
-              return server.runWithoutApplyDelay(unused -> awaitReplay(server, target));
+              return server.runWithoutApplyDelay(
+                  unused -> awaitReplay(server, target, progressTimeout));
             });
   }
 
-  private boolean awaitReplay(ServerSession server, Position target)
+  private boolean awaitReplay(ServerSession server, Position target, Duration progressTimeout)
       throws SQLException, IOException {
     long replayedOffset;
     do {
       replayedOffset = queryState().applied().offset();
-      if (Polling.waitUntil(PROGRESS_TIMEOUT, () -> server.hasReplayed(target))) {
+      if (Polling.waitUntil(progressTimeout, () -> server.hasReplayed(target))) {
         return true;
       }
     } while (queryState().applied().offset() > replayedOffset && replayedOffset < target.offset());

@@ -11,9 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.agrona.CloseHelper;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -27,8 +33,11 @@ import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Polling;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.RestoreObservation;
+import org.lossmeter.settings.AttemptPlan;
 
 @Tag("extended")
 @Tag("postgresql")
@@ -108,6 +117,50 @@ class PostgresqlRoundsTest {
     assertThat(cluster.restoreNode(NODE_1, NODE_2, RowReader.NO_CURSOR))
         .extracting(RestoreObservation::kind)
         .containsExactly(RestoreObservation.Kind.REWOUND);
+  }
+
+  /** After a refused connection, a standby waits 5 s for {@code wal_retrieve_retry_interval}. */
+  @Test
+  void rewoundStandbyThatStreamsLateIsNotCopied() throws Exception {
+    cluster.startCluster(directory, "postgresql", "replication.mode=async", "fault.count=2");
+    cluster.getAdmin().restoreReplication(NODE_1);
+    cluster.getAdmin().fence(NODE_2, 2);
+    insertProbes(NODE_1, 1);
+    cluster.killNode(NODE_1);
+    cluster.getAdmin().promote(NODE_2, 2, List.of(NODE_3), true);
+    List<Connection> senders = occupyWalSenders(NODE_2);
+    CompletableFuture<Void> release =
+        BlockingTasks.runAsync(
+            () -> {
+              Polling.waitUntil(
+                  TIMEOUT,
+                  () -> Files.readString(cluster.getLogFile(NODE_1)).contains("max_wal_senders"));
+              Thread.sleep(3_000);
+              CloseHelper.closeAll(senders);
+            });
+
+    List<RestoreObservation> observations =
+        cluster.restoreNode(NODE_1, NODE_2, RowReader.NO_CURSOR);
+
+    release.join();
+    assertThat(observations)
+        .extracting(RestoreObservation::kind)
+        .containsExactly(RestoreObservation.Kind.REWOUND);
+  }
+
+  private List<Connection> occupyWalSenders(String node) throws IOException, SQLException {
+    AttemptPlan plan = cluster.getContext().plan();
+    String url =
+        "jdbc:postgresql://%s/lossmeter?replication=database&assumeMinServerVersion=14&preferQueryMode=simple"
+            .formatted(plan.getProcess(node).address());
+    int senderCount =
+        Integer.parseInt(
+            pool.runQuery(node, TIMEOUT, session -> session.queryText("SHOW max_wal_senders")));
+    List<Connection> connections = new ArrayList<>();
+    while (connections.size() < senderCount) {
+      connections.add(DriverManager.getConnection(url, PostgresqlConnector.USER, plan.token()));
+    }
+    return connections;
   }
 
   @Test
