@@ -96,3 +96,5 @@ The one failure of CI had [another cause](bugs/exit-during-power-cut.md), and it
 That line now has the exit code, the verdict, its reasons and the load average, and `.ci/print-failures` ends the log with one line for each failed test.
 
 Under overload, the dump of the class data archive did not finish within any trial, because it runs under `nice`. Every later trial started without the archive.
+
+After these fixes, 106 timing-sensitive system tests (Patroni, failover tools, MySQL, lost machines, power cuts) passed once, four at a time on 6 cores.

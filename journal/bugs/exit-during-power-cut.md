@@ -16,7 +16,7 @@ continued the other processes. The trial waited 30 s for their recovery and abou
 | 68 trials, 5 to 9 at once | None failed |
 | 12 trials beside 12 busy loops | 6 failed, after up to 213 s. This looked like the cause, but was [another one](slow-power-cut.md) |
 | 342 cuts of only the standbys, 19 in each trial | No long wait. We suspected the restart, because its 120 s and the 30 s deadline also give 176 s |
-| 114 cuts of all nodes, with reconnecting clients | 8 failed. Each had one backend in `fuse_vma_close`, by `/proc/PID/stack` |
+| 114 cuts of all nodes, with reconnecting clients | 8 failed. Each had one backend in `fuse_vma_close`, by `/proc/PID/stack`. With the fix, 0 of 114 |
 | CI's trial, with `pgbench --connect` during the cut | 2 of 5 failed, after 163 and 164 s. With the fix, 0 of 6 |
 
 Overload was ruled out by the time of the whole test class: its other nine tests had taken 207 s, about their time on an idle machine.
