@@ -178,6 +178,15 @@ public record CampaignSnapshot(
     void addDirectory(String name) throws IOException {
       Path directory = campaignDirectory.resolve(name);
       AttemptInfo info = AttemptInfo.readFrom(directory).orElse(null);
+      Optional<AttemptSummary> counted =
+          SummaryCache.findEntry(campaignDirectory, directory)
+              .map(SummaryCache.Entry::summary)
+              .filter(summary -> summary.counts() != null);
+      // A recording with counts supersedes the findings, so they need no analysis.
+      if (info != null && counted.isPresent()) {
+        addAttempt(name, info, /* findings= */ null, counted.get());
+        return;
+      }
       // The findings are deleted after the recording has arrived, so they are read first.
       AttemptSummary findings = null;
       boolean hasFindings = false;
