@@ -130,5 +130,8 @@ writes that only the cut replica had confirmed, as the stall of 0.3.0 did. The c
 
 With the fixes ffe2683e and 55c8c880 added, three cuts of a safe Patroni cluster lost nothing, and 11 kills by `benchmarks/agent_kills.py` left no process or mount.
 
+The cut then [changed](bugs/exit-during-power-cut.md), so a part was repeated on 1e62166d. None of 40 safe cuts and 5 cuts with a survivor lost a write. `remote_write` and
+`everysec` under `disk-stall` each lost writes in 5 of 5.
+
 **Not fixed: `rename-of-open-file`.** The kernel still holds the file's pages when the RENAME request arrives. The volume would have to fetch them with
 `FUSE_NOTIFY_RETRIEVE` and defer its reply, or run in the slow mode. Neither was tried.
