@@ -42,7 +42,7 @@ began from the earlier single-machine profile while this night ran, and was redi
 
 288 of the 300 trials finished. The others, and one control, used up their reruns in the first six minutes, so the answer was `not_yet` (1.08%).
 34,459 of 34,568 rounds were conclusive (99.68%), none with loss and none unresolved, and the calibration was exact (316 of 316).
-`verify` matched all 460 recordings in 146 s on the coordinator.
+`verify` matched all 460 recordings in 146 s on the coordinator. Its report is `benchmarks/results/night.md` as of `045c8f67`.
 
 ### Phases
 
@@ -118,12 +118,6 @@ lack the five faults with the longest outages. They show no gain in CPU on these
 
 Pacing has a price: the last full trial began seven minutes after the first, because it also waited for a control's machine.
 
-## What stands in the way
-
-The pace of the load is the limit, and the outages that the faults cause add 22 minutes to the slowest fault. A night without harness failures would take
-about 85 minutes, which was the longest load. Starting the two slow faults first, and on the fastest machines, is the only scheduling gain left. Faster code
-buys fewer machines instead of a shorter night. Disk decides that now: a trial stores [9 to 10 GB](state-size.md), so a machine with 25 GB holds two.
-
 ## Four repeats on `045c8f67`
 
 Questions that one machine cannot answer: with the paced starts, the shared ledger JVMs and the faster `--resume` together, does a campaign of full-size
@@ -132,3 +126,57 @@ another machine?
 
 155 core-hours remained, and the whole night needs about 750. Five repeats of each fault would need all of them with no margin for a continuation, so this
 runs four: 48 full-size trials with the controls and the calibration, on 101 cores.
+
+The machines were 27 with three cores, 9 with two and a two-core coordinator, one agent each, with the default admission. Placement gave six of the two-core machines to the
+ledger and a trial to each of the other three. A ledger machine was destroyed in minute 9 and a trial machine in minute 11. Nine busy loops slowed one machine from minute 12 to 18,
+one was cut off from minute 13 to 15, and the coordinator was killed in minute 18 and resumed 30 s later. Fifteen drained machines were released in minute 68. The run cost 123 core-hours.
+
+| | Minutes | How it is counted |
+|---|--:|---|
+| **Measured** | **79.4** | From the campaign's start to its report; 1.43 times the limit, where the night on `e77c9385` took 1.7 |
+| **Limit** | **55.6** | 200 million writes at 60,000/s |
+| Limit with the outages | 73.1 | The median load of `double-failure` |
+| CPU roofline | 23.4 | 9.6 billion writes at 14.5 µs on 99 cores. The trials used a median of 20.8 µs |
+
+| Phase, in minutes from the start | Half of the machines | 90% | The last | Tail |
+|---|--:|--:|--:|--:|
+| Set-up, including continuations | 3.6 | 12.4 | 14.4 | 2.0 |
+| Load and rounds | 63.8 | 75.5 | 78.9 | 3.5 |
+| Final read | 64.0 | 75.6 | 79.0 | 3.4 |
+| Collection | 64.1 | 75.7 | 79.1 | 3.4 |
+
+| Single requests, in ms: the median worker (the worst) | p50 | p99 |
+|---|--:|--:|
+| A write, including those during faults | 24 (32) | 567 (1,819) |
+| An ack until the ledger has committed it | 8 (12) | 41 (90) |
+
+| Machines, until 90% had finished or they were released | Computing | System calls | Packets | Waiting for the disk | Waiting for the host | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| 29 with trials | 20.4% | 16.7% | 8.4% | 1.2% | 2.8% | 50.4% |
+| 5 with ledger nodes | 6.4% | 18.1% | 4.5% | 3.5% | 5.2% | 62.2% |
+| Coordinator | 11.4% | 7.0% | 1.2% | 0.2% | 9.1% | 71.1% |
+
+Idle machines waited for the load's next tick or a failover, had finished, or held one trial where two fit, as spares for the injected failures. A trial spent 54% of its load
+writing between rounds, 24% in fault steps and waiting for the failover, 15% settling, 4% reading and 4% restoring.
+
+**Why the last were last: more work.** Both trials of the tail were first attempts under `double-failure`, whose outages skip a quarter of the schedule. They began their loads in
+minutes 2.8 and 4.7. No injected failure reached the tail, and no trial waited for another.
+
+| | 300 trials on `e77c9385` | 48 on `045c8f67` |
+|---|---|---|
+| Trials that finished | 288 | 48 |
+| Attempts that became invalid at their start | 127 | 0 |
+| Attempts that a destroyed ledger machine made invalid | 17 of 20 | 0 of 15; the last replacement began 31 s after the first |
+| From a trial machine's loss to its collected attempts | About 200 s | 105 s |
+| `--resume` until all attempts were adopted | Ten minutes | 24 s |
+| The coordinator's cores | 2 | 0.2, and 1.2 just after `--resume` |
+| Inconclusive rounds | 109 of 34,568 | 7 of 5,760 |
+
+The sizes differ by a factor of six, so the coordinator's rows do not show how it would behave with 300 trials. Of the seven inconclusive rounds, three had a step that the harness delayed by
+0.5 to 0.6 s, three had too little load, and in one no write was seen to reach the primary for 0.9 s. The slowed machine's two trials had one of them. The cut-off of two minutes cost as much as
+a destroyed machine: both of its attempts were continued elsewhere.
+
+## What stands in the way
+
+The pace of the load is the limit, and the outages that the faults cause add 18 minutes to the slowest fault. Starting the two slow faults first would have saved at most three minutes.
+Faster code buys fewer machines instead of a shorter night. Disk decides that now: a trial stores [8 to 9 GB](state-size.md), so a machine with 25 GB holds two, and leaves half of three cores idle.
