@@ -61,3 +61,71 @@ lacks the sets of absent writes that the next round needs.
 What stands in the way of one core: at 33 ms per round, 800 full-rate attempts need about one core for judging alone. Half of that is the rules' set operations on 400
 clients, which run twice per round. Judging several rounds at once would divide it, and would delay each finding.
 
+## The first minute, and `status`
+
+These runs had four cores for the coordinator and its 1,000 agents, on a machine whose other cores were busy. The coordinator's profile showed that
+compiler threads took 20 of its first 45 CPU seconds, and that elliptic curves took over half of the preflight's samples. Work that waits only for the CPU
+uses at least one core, however little of it there is, so only a rate limit can keep it below that. One run each:
+
+| Variant | Preflight | Starting 800 trials | CPU seconds of both |
+|---|---|---|--:|
+| `95ab930d` | 13.5 s, 1.81 cores | 11.3 s, 1.44 cores | 41 |
+| After the first 20, 40 handshakes and 40 starts a second | 28.8 s, 0.95 cores | 23.9 s, 1.19 cores | 56 |
+| That, with four times C2's thresholds and no inlining of the curves' arithmetic | 29.3 s, 0.82 cores | 25.1 s, 1.36 cores | 58 |
+| That, with the [inlining limits](jit-settings.md) of a trial's agent; chosen | 29.1 s, 0.70 cores | 23.3 s, 0.79 cores | 39 |
+
+The rate limit saves no work, and the last of 800 trials starts 27 s later. With the inlining limits, `verify` of 25 full-rate trials took 15 to 18 s of user time
+instead of 19 to 24, in three alternating runs. Their effect on hours of judging was not measured; they cost an agent 9% late in a trial.
+A client also computes a P-256 key share that no agent uses, 16% of the preflight's samples. Java 17 can omit it only for the whole JVM, so it stays.
+
+`status` is mostly class loading and linking. Its figures are for a copy with 2,999 results, in two or three alternating runs.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Parse `campaign.json` once instead of twice, and let picocli inspect one subcommand instead of 17 | 0.1 to 0.7 s of 2.2 to 2.9 | Yes |
+| Build Jackson's deserializers on a second thread, from the start of `main` | With the first row, 0.6 to 0.7 s of 2.6 | Yes |
+| Skip the running findings of an attempt whose recording has counts, but which `campaign.json` still lacks | Not separable from the noise of the live runs below | Yes |
+| A class data archive | 0.1 to 0.6 s | No: the launcher would have to create and invalidate it |
+| A larger young generation, lower compile thresholds, fewer picocli converters, no bytecode verification | Each within the noise | No |
+
+Three runs of all 3,000 trials on `dd115bda`. Each passed the preflight at the first try, counted every trial once, and verified.
+
+| Phase | Elapsed (s) | Coordinator's cores | `status` at its end (s) |
+|---|---|---|---|
+| Preflight | 28.4, 28.4, 28.4 | 0.67, 0.68, 0.67 | |
+| Starting 800 trials | 22.9, 23.0, 24.0 | 0.70, 0.72, 0.77 | |
+| Monitoring those | 20 | 0.33, 0.32, 0.36 | 1.3, 1.3, 1.6 |
+| Collecting 3,000 as fast as they end | 126, 124, 135 | 1.24, 1.26, 1.24 | 1.8, 1.8, 2.0 |
+
+Memory peaked at 518 to 529 MB. Three runs before the last change had 1.6, 2.1 and 2.0 s for the last `status`, so its limit of 2 s has no margin at the end of that burst.
+The burst itself exceeds one core. It ends 23 trials a second at about 53 ms of CPU each, whereas 800 trials of three minutes end 4.4 a second. A fifth of
+its samples encodes the manifest, once for each of 32 agents at every start; encoding it once is the next gain.
+
+## The time until a continuation
+
+On the cluster of `045c8f67`, a trial's machine was destroyed in round 23.
+
+| Seconds after that | Event |
+|--:|---|
+| 15 | The coordinator calls the machine lost |
+| 26 | It moves the controller |
+| 41 | The successor has resumed the round |
+| 103 | It aborts, after its own 60 s without a reply from the worker's agent |
+| 105 | The attempt is collected |
+
+The 110 s of collection in the [earlier night](where-the-time-goes.md#what-broke-at-the-limit) did not recur. That coordinator was saturated, which is the likely cause; a loss in a
+late round was not measured again. The 60 s decide whether a failure [excuses an attempt](lost-machines.md). Counting the coordinator's silence towards them would save 40 s of an
+hour's trial, but would make its observation part of that evidence. That remains the known issue `silence-before-move`.
+
+## The main job on one machine
+
+On `95ab930d`, seven loopback agents on four cores ran two trials at a time, in 41 minutes. Each had 400 clients and 60,000 writes/s. The twelve faults had ten rounds
+each, with a planned load of 120 s under safe semi-sync and 60 s under async. A ledger machine of both running trials was killed in minute 5. The coordinator was killed in minute 11 and resumed 10 s later.
+
+| | Result |
+|---|---|
+| Attempts | 25 for 25 trials, none invalid. Both ledger nodes were replaced within 9 s. Exit code 0 |
+| Safe semi-sync | 0 of 97,314,610 acknowledged writes lost. 119 of 120 rounds conclusive, none unresolved. One first round was `under_load`, with 96.6% of its writes offered |
+| Async controls | All twelve lost writes, in 92 of 120 rounds, from 76,171 (`cluster-power-cut`) to 3,443,913 (`one-way-partition`) |
+| Calibration | 357 of 357 planted writes, and no other |
+| `verify` | Passed for 25 recordings |
