@@ -58,6 +58,13 @@ One trial had a violation that was the oracle's stated limit. With 4 KB payloads
 | Users' text stays text | Markup, a formula and shell syntax in a profile's, fault's and step's name, through every report, `compare`, `status --serve`, a hook and the printed commands | Held |
 | No password or local command reaches a result | Searched the outputs of the trials | Held |
 
+## After the fixes
+
+A script repeats the core of the table and both fixed finds in 25 checks. On `0ddb1e5d`, 23 of its first 24 passed. In the other, the loss had ended the
+attempts before the scripted failure of their machine, and the counts were right. That scenario now erases the coordinator before the losing round is read.
+A further check compares `status` and `report` on a running and a killed campaign. On `d4339719`, 22 of the 25 ran, with those two, and all passed.
+The capture and the older rows of MySQL, and the oracle's failback, were not repeated there.
+
 ## Not checked
 
 | Promise | Reason |
