@@ -287,3 +287,16 @@ A model that had written none of these changes read their diffs, and did not run
 | `ProcessTreeTest.signalReachesAProcessWhoseParentHasExited` (35e32435; 08324e97 only renames a method) | Stricter. The old input remains and the expected failure is an assertion. The recipients must be exactly the root and its orphan, while a second tree has an orphan too. An orphan with its own session and an empty environment is new, as is its end with the root |
 | `BlockTest` (699eda16) | As strict for what the format still has. The damage check is unchanged, keeps 3,000 tries, and covers the dictionary too; about half of the tries now use the old kind of value. The round trip adds key IDs and run lengths, and `SegmentReaderTest` has it for values without counters. The offsets of up to 2^45 went with the pointers that held them. No unit test damages a segment's index, or reads a segment beyond 4 GiB |
 | `RunningFindingsTest.round1000CostsWhatRound10Does` (6777bf3c) | Stricter. A round may load one segment instead of three, and the limits on allocation and the bounds are unchanged. The count relies on soft references, which the JVM keeps for about a second per free megabyte |
+
+## Changes of the oracle for full-size trials
+
+A model that wrote none of `95ab930d..8d86c8a8` compared every changed test with its predecessor. No test's limit, timing, workload, seed or assertion was relaxed. The oracle is
+less strict in four ways:
+
+1. Its timeout per round, which only detects a hang, is 45 s instead of 30 s.
+2. A primary whose role poll times out during a successful final dump counts as settled.
+3. It excludes acks that the client's TCP never confirmed and that lossmeter recorded as unanswered, on a connection with an unsent request. It reports them as `late_acks`, and does not check them.
+4. An intermediate dump of a million rows or more checks only the last known row of each list, and reads the new ones. The final dump is complete.
+
+The same review saw one unexplained stall. With an application's MyISAM table on semi-sync MySQL, at 200 writes/s on overloaded cores, the round's read had not returned after three minutes, when
+the trial was ended. Writers that starve the table's read lock are the likely cause. It was not reproduced, so it has no test.
