@@ -155,3 +155,15 @@ found more per CPU second than trial seeds, because 70% of their attempts lose a
 coordinator's deadline 7%.
 
 Two regression checks failed on a tmpfs and passed on a disk. MariaDB maps its redo log into memory there, so SIGKILL damages nothing.
+
+## Fresh seeds of 0.4.0
+
+No seed of these two runs guided a fix, and none violated an invariant. The second follows the last change to the rules and the controller.
+
+| Commit | First seed | Trial seeds | Campaign seeds |
+|---|--:|--:|--:|
+| 6ce0ac26 | 47,000,000 | 13,999 | 379 |
+| 29421526 | 47,100,000 | 68,658 | 1,894 |
+
+The second run's trials were 28,496 `zero_loss`, 8,022 `loss`, 24,329 `inconclusive` and 7,811 `invalid`. Its campaigns answered `yes` 1,010 times, `no` 313 times and
+`not_yet` 571 times. It had 27 minutes on six shared cores, so it falls short of the target of 200,000 and 5,000.
