@@ -29,8 +29,9 @@ record PatroniCapture(JsonNode dynamic, JsonNode members) {
       throw new UsageException(
           "--failover-tool must be the URL of Patroni's REST API, such as http://pg-a.example.com:8008");
     }
-    return new PatroniCapture(
-        queryJson(url + "/config"), queryJson(url + "/cluster").path("members"));
+    // Patroni answers /config from a cache of its last loop, and /cluster renews that cache.
+    JsonNode members = queryJson(url + "/cluster").path("members");
+    return new PatroniCapture(queryJson(url + "/config"), members);
   }
 
   private static JsonNode queryJson(String url) throws IOException {
