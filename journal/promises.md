@@ -64,6 +64,7 @@ A script repeats the core of the table and both fixed finds in 25 checks. On `0d
 attempts before the scripted failure of their machine, and the counts were right. That scenario now erases the coordinator before the losing round is read.
 A further check compares `status` and `report` on a running and a killed campaign. On `d4339719`, 22 of the 25 ran, with those two, and all passed.
 The capture and the older rows of MySQL, and the oracle's failback, were not repeated there.
+After the last fix, on `e62ee487`, all 25 ran and passed.
 
 ## Not checked
 

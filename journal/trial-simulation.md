@@ -158,12 +158,14 @@ Two regression checks failed on a tmpfs and passed on a disk. MariaDB maps its r
 
 ## Fresh seeds of 0.4.0
 
-No seed of these two runs guided a fix, and none violated an invariant. The second follows the last change to the rules and the controller.
+No seed of these three runs guided a fix, and none violated an invariant. The second and third follow the last change to the rules and the controller.
 
 | Commit | First seed | Trial seeds | Campaign seeds |
 |---|--:|--:|--:|
 | 6ce0ac26 | 47,000,000 | 13,999 | 379 |
 | 29421526 | 47,100,000 | 68,658 | 1,894 |
+| 83e2bbb5 | 48,000,000 | 132,000 | 3,300 |
 
 The second run's trials were 28,496 `zero_loss`, 8,022 `loss`, 24,329 `inconclusive` and 7,811 `invalid`. Its campaigns answered `yes` 1,010 times, `no` 313 times and
-`not_yet` 571 times. It had 27 minutes on six shared cores, so it falls short of the target of 200,000 and 5,000.
+`not_yet` 571 times. The third run's trials were 54,996 `zero_loss`, 15,191 `loss`, 46,715 `inconclusive` and 15,098 `invalid`, and its answers 1,728 `yes`, 560 `no` and 1,012 `not_yet`.
+Together they have 200,658 trial and 5,194 campaign seeds. A small program called `runSeed` directly, at about 230 seeds/s on 28 cores.
