@@ -93,8 +93,14 @@ interface Flavor {
       SqlSession session, Endpoint source, AttemptPlan plan, GtidPosition primaryPosition)
       throws SQLException;
 
-  /** Returns false for a session that would log under an earlier term's GTID source. */
-  boolean usesCurrentGtidSource(SqlSession session) throws SQLException;
+  /** Closes the load account's sessions that would log under an earlier term's GTID source. */
+  void closeStaleSessions(SqlSession session) throws SQLException;
+
+  /**
+   * Allows or refuses logins of the load's account, until the server restarts. A login that escapes
+   * the refusal is already listed under that account when this method returns.
+   */
+  void setLoadAdmitted(SqlSession session, boolean admitted) throws SQLException;
 
   /**
    * Returns, in the server's notation, the GTIDs from which a rewound replica follows this primary.

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.lossmeter.adapters.sql.ProbeTable;
@@ -19,6 +20,9 @@ final class LoadSessions {
 
   /** The same without one. */
   private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a connection, which may be an administrator's, may take to name its account. */
+  private static final Duration LOGIN_TIMEOUT = Duration.ofMillis(100);
 
   /** Keeps a reader of the variables from seeing the temporary wait point. */
   static final String LOCK_WAIT_POINT = "DO GET_LOCK('lossmeter.wait_point', 3)";
@@ -95,6 +99,22 @@ final class LoadSessions {
       session.executeStatement(MARIADB_KILL_SQL);
     } else {
       killSessions(session, "user = ?", NodeSchema.LOAD_USER);
+    }
+  }
+
+  /** Returns once each present connection has named its account, or is closed. */
+  static void closePendingLogins(SqlSession session) throws SQLException {
+    String sql =
+        "SELECT id AS session_id FROM information_schema.processlist WHERE user = 'unauthenticated user'";
+    List<SqlRow> pendingLogins = new ArrayList<>(session.queryRows(sql));
+    Polling.waitUntil(
+        LOGIN_TIMEOUT,
+        () -> {
+          pendingLogins.retainAll(session.queryRows(sql));
+          return pendingLogins.isEmpty();
+        });
+    for (SqlRow login : pendingLogins) {
+      killSession(session, login.getLong("session_id"));
     }
   }
 

@@ -213,11 +213,19 @@ final class MariadbFlavor implements Flavor {
         plan.settings().database().tls() ? 1 : 0);
   }
 
+  /** A session copies {@code gtid_domain_id} when the server accepts its connection. */
   @Override
-  public boolean usesCurrentGtidSource(SqlSession session) throws SQLException {
-    return session
-        .queryText("SELECT @@SESSION.gtid_domain_id = @@GLOBAL.gtid_domain_id")
-        .equals("1");
+  public void closeStaleSessions(SqlSession session) throws SQLException {
+    LoadSessions.closePendingLogins(session);
+    session.executeStatement("KILL CONNECTION USER " + NodeSchema.LOAD_USER);
+  }
+
+  /** The init script unlocks the account. */
+  @Override
+  public void setLoadAdmitted(SqlSession session, boolean admitted) throws SQLException {
+    session.executeStatement("SET SESSION sql_log_bin = 0");
+    session.executeStatement(
+        "ALTER USER %s ACCOUNT %s".formatted(NodeSchema.LOAD_USER, admitted ? "UNLOCK" : "LOCK"));
   }
 
   /**

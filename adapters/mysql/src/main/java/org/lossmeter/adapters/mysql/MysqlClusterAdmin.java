@@ -154,6 +154,9 @@ class MysqlClusterAdmin implements ClusterAdmin {
           NodeControl.storeDraining(session, false);
           // No probe has been written since RESET REPLICA, which syncs MySQL's log itself.
           NodeControl.syncTable(session);
+          flavor.closeStaleSessions(session);
+          // A demotion may have been interrupted after it set read_only.
+          flavor.setLoadAdmitted(session, true);
           session.executeStatement("SET GLOBAL read_only = OFF");
         });
   }

@@ -62,10 +62,7 @@ record MysqlDialect(
 
   @Override
   public boolean isPrimary(SqlSession session) throws SQLException {
-    if (!plan.settings().failover().hasBuiltinManager()) {
-      return NodeControl.isWritable(session);
-    }
-    return NodeControl.queryControl(session).isPrimary() && flavor.usesCurrentGtidSource(session);
+    return NodeControl.isWritable(session);
   }
 
   @Override

@@ -166,8 +166,14 @@ final class MysqlFlavor implements Flavor {
   }
 
   @Override
-  public boolean usesCurrentGtidSource(SqlSession session) {
-    return true;
+  public void closeStaleSessions(SqlSession session) {
+    // Every session logs under the server's UUID.
+  }
+
+  /** The server checks an account's lock before it lists the login, and this mode afterwards. */
+  @Override
+  public void setLoadAdmitted(SqlSession session, boolean admitted) throws SQLException {
+    session.executeStatement("SET GLOBAL offline_mode = " + (admitted ? "OFF" : "ON"));
   }
 
   @Override

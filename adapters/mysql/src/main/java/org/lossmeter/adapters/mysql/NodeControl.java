@@ -14,7 +14,7 @@ import org.lossmeter.recording.IdentitySet;
  * A node's {@code read_only} flag and the single row of its unreplicated control table.
  *
  * @param applyStalled whether a fault holds the applier, which no role change may then start
- * @param draining false only from a promotion until a demotion withdraws the node from new clients
+ * @param draining false only from a promotion until a demotion begins
  * @param restoring whether the table may not match the node's GTIDs, because a restore is
  *     incomplete
  * @param logIdentity changes whenever the names of the binary log files start again
@@ -100,7 +100,7 @@ record NodeControl(
         .isEnabled(ServerVariables.LOG_UPDATES);
   }
 
-  /** Returns whether a new client may write to the node. */
+  /** Returns whether the node is writable, and no demotion has begun. */
   boolean isPrimary() {
     return !readOnly && !draining;
   }

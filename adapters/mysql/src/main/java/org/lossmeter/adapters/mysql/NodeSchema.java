@@ -130,6 +130,7 @@ final class NodeSchema {
         ALTER USER root@localhost ACCOUNT LOCK;
         CREATE USER IF NOT EXISTS %2$s IDENTIFIED BY '%4$s';
         CREATE USER IF NOT EXISTS %3$s IDENTIFIED BY '%5$s';
+        ALTER USER %3$s ACCOUNT UNLOCK;
         GRANT ALL ON *.* TO %2$s;
         GRANT SELECT, INSERT, UPDATE, DELETE, EXECUTE, CREATE TEMPORARY TABLES ON *.* TO %3$s;
         INSERT INTO %1$s.node_control (id, process_identity, log_identity) VALUES (1, UUID(), UUID())

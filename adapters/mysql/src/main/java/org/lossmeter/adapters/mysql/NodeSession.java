@@ -43,7 +43,7 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
   /**
    * Stops the node from acknowledging to a primary or to clients. A commit that waits for a replica
    * blocks {@code read_only}, and reports success once semi-sync is disabled. So its connection is
-   * closed first.
+   * closed first, and the server refuses the load's account until it is read-only.
    */
   void stopAcknowledging() throws SQLException, IOException {
     stopReceiver();
@@ -51,6 +51,7 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     // A former primary that started read-only must not be writable after its next restart.
     NodeControl.storeDraining(session, true);
     if (writable) {
+      flavor.setLoadAdmitted(session, false);
       LoadSessions.closeAccountConnections(session, flavor);
     }
     new SourceFlag(session).suspendFlag(flavor);
@@ -59,6 +60,7 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
           "SET @previous_timeout = @@lock_wait_timeout, SESSION lock_wait_timeout = 1");
       session.executeStatement("SET GLOBAL read_only = ON");
       session.executeStatement("SET SESSION lock_wait_timeout = @previous_timeout");
+      flavor.setLoadAdmitted(session, true);
     }
   }
 

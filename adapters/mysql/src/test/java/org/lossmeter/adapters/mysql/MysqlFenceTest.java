@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
+import org.lossmeter.adapter.Position;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -73,6 +75,93 @@ class MysqlFenceTest {
     assertThat(cluster.getAdmin().fence(NODE_1, 2).primary()).isFalse();
   }
 
+  /** The client knows only {@code read_only}, and writes before each statement of the demotion. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb"})
+  void demotionAcknowledgesNoWriteOfAClientThatReconnects(String type, @TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(directory, type);
+    Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
+    List<Boolean> acksWithoutSemiSync = new ArrayList<>();
+
+    MysqlStatements.runQuery(
+        cluster,
+        NODE_1,
+        session -> {
+          InvocationHandler handler =
+              (proxy, method, arguments) -> {
+                if (!SemiSyncStatus.queryStatus(session).active()) {
+                  acksWithoutSemiSync.add(tryWrite(NODE_1, acksWithoutSemiSync.size() + 1));
+                }
+                return method.invoke(session.connection(), arguments);
+              };
+          demoteNode(handler, flavor);
+          return true;
+        });
+
+    assertThat(acksWithoutSemiSync).containsOnly(false);
+    try (Connection connection = openLoadConnection(NODE_1)) {
+      assertThat(NodeControl.isWritable(new SqlSession(connection))).isFalse();
+    }
+  }
+
+  @Test
+  void restartEndsTheRefusalOfAnInterruptedDemotion(@TempDir Path directory) throws Exception {
+    cluster.startCluster(directory, "mariadb", "database.nodes=2", "failover.require_quorum=false");
+    MysqlStatements.runQuery(
+        cluster,
+        NODE_1,
+        session -> {
+          new MariadbFlavor().setLoadAdmitted(session, false);
+          return true;
+        });
+
+    cluster.killNode(NODE_1);
+    cluster.startNode(NODE_1);
+
+    assertThatCode(() -> openLoadConnection(NODE_1).close()).doesNotThrowAnyException();
+  }
+
+  /** A pool keeps its connection to a replica, and replaces it only after an error. */
+  @Test
+  void positionCountsTheWriteOfAClientThatConnectedBeforeThePromotion(@TempDir Path directory)
+      throws Exception {
+    cluster.startCluster(directory, "mariadb");
+    try (Connection earlier = openLoadConnection(NODE_2)) {
+      cluster.killNode(NODE_1);
+      MysqlStatements.failOver(cluster, 2, NODE_2, ServerCluster.NODE_3);
+      Position before = cluster.getAdmin().getStatus(NODE_2).applied();
+
+      assertThat(tryWrite(earlier, 1) || tryWrite(NODE_2, 1)).isTrue();
+
+      assertThat(cluster.getAdmin().getStatus(NODE_2).applied())
+          .isGreaterThan(before)
+          .returns(2L, Position::term);
+    }
+  }
+
+  private Connection openLoadConnection(String node) throws SQLException {
+    return MysqlConnector.forLoad(cluster.getContext()).openConnection(node, TIMEOUT);
+  }
+
+  private boolean tryWrite(String node, long sequence) {
+    try (Connection connection = openLoadConnection(node)) {
+      return tryWrite(connection, sequence);
+    } catch (SQLException refused) {
+      return false;
+    }
+  }
+
+  private boolean tryWrite(Connection connection, long sequence) {
+    try {
+      new SqlSession(connection)
+          .executeStatement(MysqlStatements.formatProbeInsert(cluster, sequence));
+      return true;
+    } catch (SQLException refused) {
+      return false;
+    }
+  }
+
   @Test
   void demotionAcknowledgesNoCommitOfAGroupThatFormsAfterItsListing(@TempDir Path directory)
       throws Exception {
@@ -100,7 +189,7 @@ class MysqlFenceTest {
                 }
                 return method.invoke(session.connection(), arguments);
               };
-          demoteNode(handler);
+          demoteNode(handler, new MariadbFlavor());
           return true;
         });
 
@@ -145,7 +234,7 @@ class MysqlFenceTest {
                 }
                 return method.invoke(session.connection(), arguments);
               };
-          demoteNode(handler);
+          demoteNode(handler, new MariadbFlavor());
           return true;
         });
 
@@ -171,12 +260,12 @@ class MysqlFenceTest {
     assertThat(replies).map(ServerCluster::awaitReply).doesNotContain("ACKNOWLEDGED");
   }
 
-  private void demoteNode(InvocationHandler connectionHandler) throws SQLException, IOException {
+  private void demoteNode(InvocationHandler connectionHandler, Flavor flavor)
+      throws SQLException, IOException {
     Object connection =
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {Connection.class}, connectionHandler);
-    new NodeSession(NODE_1, new SqlSession((Connection) connection), new MariadbFlavor())
-        .stopAcknowledging();
+    new NodeSession(NODE_1, new SqlSession((Connection) connection), flavor).stopAcknowledging();
   }
 
   /** Returns the ID of the session that waits for a replica. */
