@@ -21,6 +21,7 @@ final class DelegatedCommands {
           ServerParameters.TERM_RECORD,
           ServerParameters.PROMOTED_FROM,
           ServerParameters.READ_ONLY,
+          WriteFence.PARAMETER,
           ServerParameters.STANDBY_NAMES,
           "primary_conninfo",
           "recovery_min_apply_delay");

@@ -84,7 +84,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
         server -> {
           TermRecord role = server.queryRole().adoptTerm(term);
           // In this order, a node that still accepts writes never reports the new term.
-          server.storeParameter(ServerParameters.READ_ONLY, "on");
+          refuseWrites(server);
           server.storeRole(role);
           stopAcknowledging(node, server);
         });
@@ -110,6 +110,9 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
           WalTerms.beginPromotion(server);
           server.finishRecovery();
           WalTerms.appendTerm(server, term);
+          if (WriteFence.isNeeded(plan.settings())) {
+            server.storeParameter(WriteFence.PARAMETER, "off");
+          }
           server.storeParameter(ServerParameters.READ_ONLY, "off");
         });
   }
@@ -133,7 +136,7 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
                       Polling.waitUntil(ReplicaCatchUp.TIMEOUT, () -> server.hasReplayed(target)));
             }
           } else {
-            server.storeParameter(ServerParameters.READ_ONLY, "on");
+            refuseWrites(server);
             stopAcknowledging(node, server);
           }
           // Stored last, so that the failover manager repeats a repoint that was interrupted.
@@ -204,7 +207,17 @@ class PostgresqlClusterAdmin extends PostgresqlObserver implements ClusterAdmin 
     if (WalState.queryState(server.session()).inRecovery()) {
       server.awaitEndOfWal();
     } else {
+      if (WriteFence.isNeeded(plan.settings())) {
+        server.endClientSessions();
+      }
       server.endLoadSessions(plan);
+    }
+  }
+
+  private void refuseWrites(ServerSession server) throws SQLException {
+    server.storeParameter(ServerParameters.READ_ONLY, "on");
+    if (WriteFence.isNeeded(plan.settings())) {
+      server.storeParameter(WriteFence.PARAMETER, "on");
     }
   }
 

@@ -267,6 +267,7 @@ final class PostgresqlSetup implements ServerSetup {
         "postgres",
         SETUP_SCRIPT.formatted(plan.token(), PostgresqlDialect.formatCreateTable(plan))
             + PostgresqlToolAccess.formatSetupScript(plan)
+            + WriteFence.formatSetupScript(plan.settings())
             + DelegatedCommands.formatSetupScript(
                 plan.settings(), new ServerProgram(serverProgram).queryVersionNumber())
             + (hasRounds || PatroniTool.isSelected(plan.settings()) ? FILE_ACCESS_SCRIPT : "")

@@ -112,6 +112,9 @@ final class ServerParameters {
     parameters.put("unix_socket_directories", "");
     // Other tools expect a promoted standby to be writable.
     parameters.put(READ_ONLY, settings.failover().hasBuiltinManager() ? "on" : "off");
+    if (WriteFence.isNeeded(settings)) {
+      parameters.put(WriteFence.PARAMETER, "on");
+    }
     parameters.put(TERM_RECORD, "");
     parameters.put(PROMOTED_FROM, "");
     if (settings.database().tls()) {

@@ -141,6 +141,30 @@ record ServerSession(SqlSession session, Duration timeout) {
                 .isEmpty());
   }
 
+  /**
+   * Terminates the role's present sessions, except the administration's. A statement that began
+   * before a reload, and a transaction that has written, can commit despite the {@link WriteFence}.
+   */
+  void endClientSessions() throws SQLException {
+    String processIds =
+        session.queryText(
+            """
+            SELECT coalesce(array_agg(pid), '{}')::text FROM pg_stat_activity
+            WHERE backend_type = 'client backend' AND usename = current_user
+              AND (application_name <> current_setting('application_name') OR backend_xid IS NOT NULL)
+            """);
+    Polling.awaitCondition(
+        "the client sessions to end",
+        timeout,
+        SQLTimeoutException::new,
+        () ->
+            session
+                .queryRows(
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = ANY (?::int[])",
+                    processIds)
+                .isEmpty());
+  }
+
   private void awaitQuery(String description, String sql) throws SQLException {
     Polling.awaitCondition(
         description, timeout, SQLTimeoutException::new, () -> !session.queryRows(sql).isEmpty());
