@@ -27,7 +27,7 @@ final class MysqlServerSetup implements ServerSetup {
   private static final String DATA_DIRECTORY = "data";
   private static final String OPTION_FILE = "my.cnf";
   private static final String INIT_SCRIPT = "init.sql";
-  private static final String RESTART_SCRIPT = "restart.sql";
+  static final String RESTART_SCRIPT = "restart.sql";
   private static final String SOCKET_FILE = "server.sock";
   private static final String INSTALL_SCRIPT = "install.sql";
 

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapters.server.CommandTool;
@@ -20,6 +21,12 @@ record MysqlToolAccess(Flavor flavor) implements ToolAccess {
   @Override
   public String getShutdownSignal() {
     return "TERM";
+  }
+
+  /** The server runs the last init file, and only this one follows the user's {@code read_only}. */
+  @Override
+  public List<String> listRestartArguments(ServerDirectory directory) {
+    return List.of("--init-file=" + directory.resolveServerPath(MysqlServerSetup.RESTART_SCRIPT));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.server;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.settings.AttemptPlan;
@@ -13,6 +14,11 @@ public interface ToolAccess {
 
   /** Returns the name of the signal at which the server shuts down, such as {@code TERM}. */
   String getShutdownSignal();
+
+  /** Returns what the server's command gains whenever {@code lossmeter-server} starts it. */
+  default List<String> listRestartArguments(ServerDirectory directory) {
+    return List.of();
+  }
 
   /** Returns the account with which the tool administers the servers. */
   DatabaseLogin getAdminLogin(AttemptPlan plan);

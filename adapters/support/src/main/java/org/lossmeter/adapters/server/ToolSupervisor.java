@@ -244,6 +244,9 @@ final class ToolSupervisor {
       }
     }
     directory.writeFile(CONTROL_DIRECTORY + "/shutdown-signal", access.getShutdownSignal());
+    directory.writeFile(
+        CONTROL_DIRECTORY + "/restart-arguments",
+        "set -- \"$@\" " + quoteWords(access.listRestartArguments(directory).stream()) + "\n");
     Map<String, String> environment = prepareEnvironment(process, directory);
     Map<String, Program> programsByScript =
         Map.of("daemon", selectDaemon(process), "setup", Program.SETUP, "rejoin", Program.REJOIN);

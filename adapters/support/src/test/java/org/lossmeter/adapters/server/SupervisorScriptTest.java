@@ -54,6 +54,18 @@ class SupervisorScriptTest {
   }
 
   @Test
+  void everyRestartOfTheServerHasTheRestartArgumentsOnce() throws Exception {
+    startSupervisor("exec sleep 600");
+    assertThat(awaitServerArguments()).containsExactly("600");
+
+    for (int count = 0; count < 2; count++) {
+      runServerCommand("restart");
+
+      assertThat(awaitServerArguments()).containsExactly("600", "1");
+    }
+  }
+
+  @Test
   void restartsADaemonWithoutItsChildrenAndReportsOnlyAFailure() throws Exception {
     startSupervisor(
         """
@@ -90,6 +102,7 @@ class SupervisorScriptTest {
     }
     Files.writeString(directory.resolve("daemon"), daemonScript);
     Files.writeString(directory.resolve("shutdown-signal"), "TERM");
+    Files.writeString(directory.resolve("restart-arguments"), "set -- \"$@\" '1'\n");
     supervisor =
         new ProcessBuilder(
                 "sh", directory.resolve("lossmeter-supervise").toString(), "sleep", "600")
@@ -102,6 +115,13 @@ class SupervisorScriptTest {
   private void runServerCommand(String command) throws IOException {
     ServerPrograms.runProgram(
         List.of("sh", directory.resolve("lossmeter-server").toString(), command));
+  }
+
+  private String[] awaitServerArguments() throws IOException {
+    ProcessHandle server = awaitProcess("server.pid");
+    waitUntil(() -> server.info().command().orElse("").endsWith("/sleep"));
+    waitUntil(() -> server.info().arguments().isPresent());
+    return server.info().arguments().orElseThrow();
   }
 
   private ProcessHandle awaitProcess(String pidFile) throws IOException {
