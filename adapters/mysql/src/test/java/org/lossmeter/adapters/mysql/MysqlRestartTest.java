@@ -11,12 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.server.CommandTool;
+import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.testkit.ServerCluster;
 
 /** Restarts servers whose file has neither {@code read_only} nor {@code skip_replica_start}. */
@@ -77,6 +80,29 @@ class MysqlRestartTest {
     cluster.killNode(NODE_1);
     cluster.startNode(NODE_1);
     assertThat(admin.getStatus(NODE_1).primary()).isFalse();
+  }
+
+  @Test
+  void serverThatAToolRestartsIsWritable(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve("my.cnf"), "[mysqld]\nlog_bin = binlog\nlog_slave_updates = ON\n");
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            """
+            configurations: {ours: {server: [my.cnf]}}
+            failover_tools: {ours: {start: [sleep, infinity]}}
+            """);
+    cluster.startConfiguredCluster(
+        directory, localFile, "mariadb", "database.configuration=ours", "failover.tool=ours");
+    Path controlDirectory =
+        directory.resolve(NODE_1 + "-data/server/" + CommandTool.DIRECTORY + "/.lossmeter");
+
+    ServerPrograms.runProgram(
+        List.of("sh", controlDirectory.resolve("lossmeter-server").toString(), "restart", "KILL"));
+
+    MysqlStatements.runWithRetries(() -> cluster.getAdmin().getStatus(NODE_1));
+    assertThat(cluster.getAdmin().getStatus(NODE_1).primary()).isTrue();
   }
 
   private boolean hasSourceFlag(String node) throws IOException {
