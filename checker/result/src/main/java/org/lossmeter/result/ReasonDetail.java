@@ -78,7 +78,7 @@ public enum ReasonDetail {
       Reason.INSUFFICIENT_ACKS, "%s was idle for %,d ms until a machine responded at step '%s'"),
   APPLICATION_IDLE(
       Reason.INSUFFICIENT_ACKS,
-      "the application %s acknowledged no write of this round before the fault"),
+      "the application %s had acknowledged %,d of its last %,d writes at the fault; %d%% are required"),
   UNMARKED_CLIENTS(
       Reason.INSUFFICIENT_ACKS,
       "the acks before the fault cannot be counted for %,d of %,d clients, which recorded no marker of it"),

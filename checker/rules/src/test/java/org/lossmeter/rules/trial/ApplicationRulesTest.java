@@ -12,6 +12,7 @@ import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Reason;
@@ -92,7 +93,50 @@ class ApplicationRulesTest {
 
     assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(result.reasonDetails().toString())
-        .contains("the application payments acknowledged no write");
+        .contains("the application payments had acknowledged 0 of its last 10 writes");
+  }
+
+  /** The application has 10 acks, and then answers {@code count} writes with {@code outcome}. */
+  @ParameterizedTest
+  @CsvSource({
+    "REJECTED, 5, ZERO_LOSS",
+    "REJECTED, 6, INCONCLUSIVE",
+    "REJECTED, 100, INCONCLUSIVE",
+    "UNANSWERED, 100, INCONCLUSIVE"
+  })
+  void applicationMustStillCommitAtTheFault(Outcome outcome, int count, Verdict expected) {
+    RoundsBuilder builder = createBuilder(1);
+    builder.injectFault();
+    IdentitySet failed = builder.sendWrites(APPLICATION_SLOT, count, outcome);
+    moveFaultMarker(builder, 20 + count, 20 + count);
+
+    TrialResult result = builder.reconcile(failed);
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.reasons()).isSubsetOf(Reason.INSUFFICIENT_ACKS);
+  }
+
+  /** The window lasts a second, so at most five requests follow its marker before the step. */
+  @ParameterizedTest
+  @CsvSource({"5, ZERO_LOSS", "20, INCONCLUSIVE"})
+  void openWritesCountOnlyIfTheyWereRequestedBeforeTheStep(long windowSequence, Verdict expected) {
+    RoundsBuilder builder = createBuilder(1);
+    builder.injectFault();
+    builder.sendWrites(APPLICATION_SLOT, 10, Outcome.UNANSWERED);
+    builder.markers.removeIf(
+        marker -> marker.clientId() == 2 && Marker.isWindowStep(marker.step()));
+    builder.markers.add(new Marker(2, Marker.WINDOW_STEP, 0, windowSequence));
+    moveFaultMarker(builder, 10, 30);
+
+    assertThat(builder.reconcile().verdict()).isEqualTo(expected);
+  }
+
+  private static void moveFaultMarker(RoundsBuilder builder, long before, long after) {
+    builder.markers.replaceAll(
+        marker ->
+            marker.clientId() == 2 && marker.step().equals(Marker.REFERENCE_STEP)
+                ? new Marker(2, marker.step(), before, after)
+                : marker);
   }
 
   /** The application may have retried its write, so that its row says nothing about the primary. */

@@ -297,6 +297,8 @@ public final class RoundsBuilder {
             Map.of("clients", clientIds.length - applicationClientCount, "retries", retryCount));
     if (applicationClientCount > 0) {
       load.putAll(Map.of("application", "payments", "application_clients", applicationClientCount));
+      // Each client's 10 acks before a fault are the requests of two seconds.
+      load.put("application_rate", 5 * applicationClientCount);
     }
     return load;
   }
