@@ -6,9 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.DatabaseLogin;
@@ -45,15 +45,14 @@ public final class ApplicationLauncher {
     Map<String, String> nodeByAddress = new HashMap<>();
     plan.getProcesses(Role.DATABASE)
         .forEach(node -> nodeByAddress.put(node.address().toString(), node.name()));
-    Set<String> addresses = new LinkedHashSet<>();
-    AdapterContext routed = context.routeLoad();
-    for (String peer : settings.describeTopology().listEndpoints(worker.name())) {
-      String address = resolveRoute(routed, peer).toString();
-      addresses.add(address);
-      if (settings.database().endpoint() == null && plan.getProcess(peer).role() == Role.DATABASE) {
-        nodeByAddress.put(address, peer);
-      }
-    }
+    Map<String, String> peerByAddress = resolveAddresses(context, worker.name());
+    peerByAddress.forEach(
+        (address, peer) -> {
+          if (settings.database().endpoint() == null
+              && plan.getProcess(peer).role() == Role.DATABASE) {
+            nodeByAddress.put(address, peer);
+          }
+        });
 
     Path directory = Path.of(worker.runtimeDirectory()).toAbsolutePath();
     ProcessBuilder builder =
@@ -66,7 +65,7 @@ public final class ApplicationLauncher {
         .environment()
         .putAll(
             Map.of(
-                "LOSSMETER_ADDRESSES", String.join(",", addresses),
+                "LOSSMETER_ADDRESSES", String.join(",", peerByAddress.keySet()),
                 "LOSSMETER_USER", account.login().user(),
                 "LOSSMETER_DATABASE", account.database(),
                 "LOSSMETER_PASSWORD_FILE", writePassword(directory, account.login()).toString(),
@@ -74,6 +73,21 @@ public final class ApplicationLauncher {
                 "LOSSMETER_TIMEOUT_MILLIS", Long.toString(settings.load().timeout().toMillis())));
     return new ApplicationProcess(
         builder, nodeByAddress, "logs/" + worker.name() + "/" + ApplicationProcess.LOG_FILE);
+  }
+
+  /**
+   * Returns the program's addresses, each with its peer. Every peer's route leads to a {@code
+   * database.endpoint}, so the first one stands for all.
+   */
+  static Map<String, String> resolveAddresses(AdapterContext context, String worker) {
+    TrialSettings settings = context.plan().settings();
+    AdapterContext routed = context.routeLoad();
+    List<String> peers = settings.describeTopology().listEndpoints(worker);
+    Map<String, String> peerByAddress = new LinkedHashMap<>();
+    for (String peer : settings.database().endpoint() == null ? peers : peers.subList(0, 1)) {
+      peerByAddress.put(resolveRoute(routed, peer).toString(), peer);
+    }
+    return peerByAddress;
   }
 
   /**
