@@ -89,6 +89,23 @@ class CommandToolTest {
         .isNotEqualTo(original.sha256());
   }
 
+  @ParameterizedTest
+  @CsvSource({"absolute.conf, true", "option.conf, true", "tool.log, false"})
+  void digestCoversTheFilesThatAScriptNames(String name, boolean isInput) throws IOException {
+    Files.writeString(directory.resolve("tool.log"), "1");
+    Files.writeString(
+        directory.resolve("script.sh"),
+        ". %s >>%s".formatted(directory.resolve("option.conf"), directory.resolve("tool.log")));
+    String entry =
+        "{start: [sh, -c, 'exec tool -f %s'], setup: [sh, script.sh]}"
+            .formatted(directory.resolve("absolute.conf"));
+    ToolDefinition original = loadSettings(entry).failover().definition();
+
+    Files.writeString(directory.resolve(name), "2");
+
+    assertThat(loadSettings(entry).failover().definition().equals(original)).isNotEqualTo(isInput);
+  }
+
   @Test
   void digestCoversArgumentsWhichTheSettingsOmit() throws IOException {
     List<String> digests = new ArrayList<>();

@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ProgramFiles;
 import org.lossmeter.settings.ToolDefinition;
 import org.lossmeter.settings.ToolPrograms;
 import org.lossmeter.settings.ToolPrograms.Program;
@@ -57,15 +60,23 @@ record ToolBundle(
     SortedMap<String, byte[]> contentByPath = new TreeMap<>();
     // The key of a file that is not copied omits its directory, which may differ between machines.
     List<String> digests = new ArrayList<>();
+    List<Path> files = new ArrayList<>();
+    Set<Path> copiedFiles = new HashSet<>();
     for (String name : listFiles(programs, searchPath, prefix)) {
       Path file = Path.of(programs.directory()).resolve(name);
+      files.add(file);
       if (Path.of(name).isAbsolute()) {
         digests.add(Sha256.computeHex(file));
       } else {
         byte[] content = readCopiedFile(file, name, prefix);
         contentByPath.put(Path.of(name).normalize().toString(), content);
         digests.add(Sha256.computeHex(content));
+        copiedFiles.add(file.normalize());
       }
+    }
+    List<String> arguments = programs.commands().values().stream().flatMap(List::stream).toList();
+    for (Path file : ProgramFiles.listReferences(arguments, files, null, copiedFiles::contains)) {
+      digests.add(Sha256.computeHex(file));
     }
     String version = queryVersion(programs, searchPath, prefix);
     String digest =

@@ -1,0 +1,109 @@
+package org.lossmeter.settings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the scripts and configuration files that a user's program refers to, for its digest. It
+ * knows no language: any word of a command or script counts if it names such a file.
+ */
+public final class ProgramFiles {
+  private static final long MAX_SCANNED_BYTES = 1 << 20;
+  private static final Pattern WORD = Pattern.compile("[\\w./+@-]{1,255}");
+  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*(#|//).*");
+  private static final String MODULE_EXTENSIONS = "py|p[lm]|rb|php|[cm]?[jt]s|lua|java|go";
+  private static final Pattern MODULE_NAME = Pattern.compile(".*\\.(" + MODULE_EXTENSIONS + ")");
+  private static final Pattern INPUT_NAME =
+      Pattern.compile(
+          ".*\\.("
+              + MODULE_EXTENSIONS
+              + "|(ba)?sh|jar|dll|sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)");
+
+  /** The operating system's files differ between machines, and change with its updates. */
+  private static final Pattern SYSTEM_PATH =
+      Pattern.compile("(/usr)?/(s?bin|lib\\w*|share)/.*|/(proc|sys|dev)/.*");
+
+  private ProgramFiles() {}
+
+  /**
+   * Returns the files that {@code arguments} and {@code knownFiles} refer to, directly or through
+   * others, in a reproducible order and without {@code knownFiles}.
+   *
+   * @param workingDirectory null if a relative path reaches only copies of {@code knownFiles}
+   * @param isCopied whether the program runs a copy of a known file, which has no siblings
+   */
+  public static List<Path> listReferences(
+      List<String> arguments,
+      Collection<Path> knownFiles,
+      @Nullable Path workingDirectory,
+      Predicate<Path> isCopied)
+      throws IOException {
+    Set<Path> files = new LinkedHashSet<>();
+    knownFiles.forEach(file -> files.add(file.normalize()));
+    int knownCount = files.size();
+    List<Path> directories = Stream.ofNullable(workingDirectory).toList();
+    // The extension is that of `python -m MODULE`.
+    addReferences(String.join(" ", arguments), directories, ".py", files);
+    List<Path> pending = new ArrayList<>(files);
+    for (int index = 0; index < pending.size(); index++) {
+      Path file = pending.get(index);
+      List<Path> searchPath = new ArrayList<>(directories);
+      if (!isCopied.test(file)) {
+        searchPath.add(Objects.requireNonNull(file.getParent()));
+      }
+      String name = file.toString();
+      String extension =
+          MODULE_NAME.matcher(name).matches() ? name.substring(name.lastIndexOf('.')) : "";
+      addReferences(readScript(file), searchPath, extension, files);
+      files.stream().skip(pending.size()).forEach(pending::add);
+    }
+    return files.stream().skip(knownCount).toList();
+  }
+
+  /** A word can also be a module's name, which omits {@code extension} and has dots for slashes. */
+  private static void addReferences(
+      String text, List<Path> directories, String extension, Set<Path> files) {
+    for (String word : WORD.matcher(text).results().map(MatchResult::group).distinct().toList()) {
+      String module = word.replaceFirst("^\\.+(?=\\w)", "").replaceAll("(?<=\\w)\\.", "/");
+      // "$DIRECTORY/file" leaves a word whose prefix is unknown.
+      for (String name :
+          List.of(word, module + extension, word.substring(word.lastIndexOf('/') + 1))) {
+        Stream<Path> candidates =
+            name.startsWith("/")
+                ? Stream.of(Path.of(name))
+                : directories.stream().map(directory -> directory.resolve(name));
+        candidates.map(Path::normalize).filter(ProgramFiles::isInput).forEach(files::add);
+      }
+    }
+  }
+
+  private static boolean isInput(Path file) {
+    return !SYSTEM_PATH.matcher(file.toString()).matches()
+        && Files.isRegularFile(file)
+        && Files.isReadable(file)
+        && (Files.isExecutable(file) || INPUT_NAME.matcher(file.toString()).matches());
+  }
+
+  /** Returns the text of {@code file} without its comment lines, or nothing if it is no script. */
+  private static String readScript(Path file) throws IOException {
+    if (SYSTEM_PATH.matcher(file.toString()).matches() || Files.size(file) > MAX_SCANNED_BYTES) {
+      return "";
+    }
+    String text = new String(Files.readAllBytes(file), UTF_8);
+    return text.indexOf('\0') >= 0 ? "" : COMMENT_LINE.matcher(text).replaceAll("");
+  }
+}
