@@ -132,6 +132,7 @@ def main() -> None:
     parser.add_argument("--offered-cores", type=int, help="more than the real ones imitate a machine with slower cores")
     options = parser.parse_args()
     options.output.mkdir(parents=True)
+    os.environ["XDG_STATE_HOME"] = str(options.output.resolve() / "state")
     local_options = ["--local-config", options.local_config] if options.local_config else []
     with start_agent(options, local_options) as agent_options:
         command = [options.launcher, "campaign", options.campaign_file, "--output", options.output / "campaign"]

@@ -183,8 +183,12 @@ class Fixture(contextlib.ExitStack):
 
     def start_process(self, command):
         log_path = self.create_path(Path(command[0]).name + ".log")
+        # One check's losses must not count against other checks or the account's own campaigns.
+        environment = os.environ | {"XDG_STATE_HOME": str(self.directory.resolve() / "state")}
         with log_path.open("w") as log:
-            process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, cwd=self.directory)
+            process = subprocess.Popen(
+                list(map(str, command)), stdout=log, stderr=log, cwd=self.directory, env=environment
+            )
         self.callback(stop_process, process)
         return process, log_path
 

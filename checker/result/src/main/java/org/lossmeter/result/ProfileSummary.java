@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param correlation the correlation between the rounds of one trial that the rows' bounds allow
  * @param blockingProfiles the other profiles and variants with a loss or an unresolved round on a
  *     system that may be this one
- * @param blockingLosses the same for campaigns outside the pool
+ * @param blockingLosses the same for the losses of campaigns outside the pool
+ * @param matchingUnresolved the same for their unresolved rounds, including the excluded ones
  */
 @RecordBuilder
 public record ProfileSummary(
@@ -28,7 +29,8 @@ public record ProfileSummary(
     List<CampaignRow> rows,
     List<ProfileFinding> findings,
     List<Reference> blockingProfiles,
-    List<KnownLoss> blockingLosses)
+    List<KnownLoss> blockingLosses,
+    List<UnresolvedFinding> matchingUnresolved)
     implements ProfileSummaryBuilder.With {
 
   /** Identifies a profile of the same pool. */

@@ -45,14 +45,14 @@ final class AnswerOptionsMixin {
       paramLabel = "ID",
       split = ",",
       description =
-          "Allow a yes without this unsealed or uncollected campaign. Its known losses still count.")
+          "Allow a yes although this campaign is unfinished or has an unresolved round. Its losses still count.")
   List<String> excludedIds = new ArrayList<>();
 
   @Option(
       names = "--bound",
       paramLabel = "PERCENT",
       description =
-          "The target for the 95%% bound on the share of failovers that lose writes. Default: 1%%.")
+          "The target for the 95%% bound on the share of failovers that lose writes. Default: that of the campaign, or 1%%.")
   @Nullable String bound;
 
   @Option(

@@ -1,5 +1,6 @@
 package org.lossmeter.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.CampaignGoal;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignRequest;
+import org.lossmeter.coordinator.campaign.StateDirectory;
 import org.lossmeter.coordinator.fleet.FleetOptions;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.CampaignText;
@@ -49,7 +51,14 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return ShutdownGuard.runCommand(this::runDemo);
+    return ShutdownGuard.runCommand(
+        cancellation -> {
+          // The demo's losses are staged, so it shares no findings with this account's campaigns.
+          Closeable stateDirectory = StateDirectory.useTemporaryDirectory();
+          try (stateDirectory) {
+            return runDemo(cancellation);
+          }
+        });
   }
 
   private int runDemo(Cancellation cancellation) throws IOException, InterruptedException {

@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -23,6 +23,7 @@ import org.lossmeter.coordinator.campaign.CampaignCopy;
 import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignSnapshot;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.campaign.RecordedCampaigns;
 import org.lossmeter.coordinator.campaign.StaleCopyCheck;
 import org.lossmeter.coordinator.campaign.UnpublishedCampaign;
 import org.lossmeter.report.CampaignFiles;
@@ -67,8 +68,7 @@ final class ReportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    double targetBound =
-        Objects.requireNonNullElse(answerOptions.parseBound(), Answer.DEFAULT_TARGET);
+    Double requestedBound = answerOptions.parseBound();
     if (outputDirectory != null) {
       checkOutputDirectory(outputDirectory);
     }
@@ -111,7 +111,11 @@ final class ReportCommand implements Callable<Integer> {
       }
       pool.addCampaign(copy.directory(), copy.resolvePendingTrials(copies));
     }
-    CampaignReport report = pool.buildReport(targetBound);
+    RecordedCampaigns.listCampaigns(directories, copies.stream().map(CampaignCopy::result).toList())
+        .forEach(pool::addKnownCampaign);
+    CampaignReport report =
+        pool.buildReport(
+            requestedBound == null ? findStrictestBound(pool, copies) : requestedBound);
     List<String> omittedFollowUps = StaleCopyCheck.listOmittedFollowUps(report.result());
     if (!omittedFollowUps.isEmpty()) {
       return VerifyCommand.reportProblems(directories.get(0), omittedFollowUps);
@@ -132,6 +136,18 @@ final class ReportCommand implements Callable<Integer> {
       System.err.println("Report: " + outputDirectory.resolve(ReportFormat.HTML.getFileName()));
     }
     return answerOptions.decideExitCode(report.result());
+  }
+
+  /** Returns the strictest of the latest bounds of the campaigns that are not excluded. */
+  private static double findStrictestBound(CampaignPool pool, List<CampaignCopy> copies)
+      throws IOException {
+    List<Double> bounds = new ArrayList<>();
+    for (CampaignCopy copy : copies) {
+      if (!pool.isExcluded(copy.result().campaigns().get(0).campaignId())) {
+        bounds.add(RecordedCampaigns.findLatestBound(copy.directory(), copy.result()));
+      }
+    }
+    return bounds.stream().min(Comparator.naturalOrder()).orElse(Answer.DEFAULT_TARGET);
   }
 
   /** Omits a file system's {@code lost+found}, which a glob over its root directory matches. */

@@ -1,6 +1,7 @@
 package org.lossmeter.control;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
 import java.util.Comparator;
@@ -73,14 +74,17 @@ public record CampaignManifest(
    * @param severity {@code NONE} for a withdrawn finding, and for a control's loss
    * @param lostCount the attempt's lower loss bound
    * @param revision grows with the evidence, which can also withdraw a running attempt's finding
-   * @param fingerprintDigest identifies the system that lacks an ack; null for any other finding
+   * @param fingerprintDigest identifies the system that lacks an ack or has an unresolved round;
+   *     null for any other finding, and for an unresolved round that 0.4.0 recorded
+   * @param calibration whether the finding is a failed calibration; false if 0.4.0 recorded it
    */
   public record Finding(
       String trialId,
       Severity severity,
       long lostCount,
       long revision,
-      @Nullable String fingerprintDigest) {
+      @Nullable String fingerprintDigest,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean calibration) {
     /** The revision of a recording that the attempt's controller committed. */
     public static final long FINAL_REVISION = Long.MAX_VALUE;
 
@@ -93,7 +97,12 @@ public record CampaignManifest(
           Collections.max(List.of(severity, other.severity)),
           Math.max(lostCount, other.lostCount),
           revision,
-          other.fingerprintDigest != null ? other.fingerprintDigest : fingerprintDigest);
+          other.fingerprintDigest != null ? other.fingerprintDigest : fingerprintDigest,
+          calibration || other.calibration);
+    }
+
+    public boolean hasUnresolvedRound() {
+      return severity == Severity.UNRESOLVED && !calibration;
     }
 
     /** Returns whether this shows more than {@code other}, which is null if nothing was found. */
@@ -112,11 +121,26 @@ public record CampaignManifest(
   public record OpenAttempt(
       String attemptId, String trialId, int number, Map<String, String> ledgerPlacement) {}
 
-  /** Stands for a manifest in an agent's listing, which covers every campaign that it has known. */
+  /**
+   * Stands for a manifest in an agent's listing, which covers every campaign that it has known.
+   *
+   * @param hasLoss see {@link #hasLossOrUnresolvedRound}
+   * @param damaged whether the agent cannot read its copy
+   */
   public record Version(
-      String campaignId, long generation, long sequenceNumber, boolean open, boolean hasLoss) {
+      String campaignId,
+      long generation,
+      long sequenceNumber,
+      boolean open,
+      boolean hasLoss,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean damaged) {
     public static final Comparator<Version> ORDER =
         Comparator.comparingLong(Version::generation).thenComparingLong(Version::sequenceNumber);
+
+    public static Version createDamaged(String campaignId) {
+      return new Version(
+          campaignId, 0, 0, /* open= */ true, /* hasLoss= */ true, /* damaged= */ true);
+    }
   }
 
   public CampaignManifest {
@@ -149,7 +173,17 @@ public record CampaignManifest(
         generation,
         sequenceNumber,
         open,
-        findings.values().stream().anyMatch(finding -> finding.fingerprintDigest() != null));
+        hasLossOrUnresolvedRound(),
+        /* damaged= */ false);
+  }
+
+  /** Returns whether a finding may count against other campaigns. */
+  public boolean hasLossOrUnresolvedRound() {
+    // Only a manifest of 0.3.0 is neither open nor sealed.
+    return (open || !seals.isEmpty())
+        && findings.values().stream()
+            .anyMatch(
+                finding -> finding.fingerprintDigest() != null || finding.hasUnresolvedRound());
   }
 
   /** Returns the attempts whose recordings a seal covers. */

@@ -101,8 +101,11 @@ public final class CampaignRun {
         if (known.isEmpty() && !fleet.isLocal() && request.campaignId() != null) {
           known = CampaignLookup.findCampaign(fleet, fresh, stored);
         }
-        CampaignIdentity identity =
-            known.map(own -> own.withGoal(own.goal().applyRequest(goal))).orElse(fresh);
+        CampaignIdentity identity = fresh;
+        if (known.isPresent()) {
+          identity = CampaignLookup.updateGoal(fleet, directory, known.get());
+          identity = identity.withGoal(identity.goal().applyRequest(goal));
+        }
         StoredAttempt.requireInactive(stored.stream().filter(Predicate.not(identity::ownsAttempt)));
         ClaimCheck.requireUnclaimed(fleet, identity.campaignId());
         if (known.isPresent()) {

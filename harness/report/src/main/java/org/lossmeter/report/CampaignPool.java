@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,10 +17,14 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.CampaignSeal;
+import org.lossmeter.result.Expectation;
+import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.Fingerprints;
 import org.lossmeter.rules.campaign.Pooling;
 
 /**
@@ -31,7 +36,8 @@ public final class CampaignPool {
   private final Map<String, JsonNode> settingsByDigest = new HashMap<>();
   private final List<TrialSummary> trials = new ArrayList<>();
   private final Map<String, CampaignInfo> campaigns = new HashMap<>();
-  private final Set<String> excludedIds = new HashSet<>();
+  private final Set<String> requestedExclusions = new HashSet<>();
+  private final List<EarlierCampaign> knownCampaigns = new ArrayList<>();
   private boolean allTrialsPending;
 
   /** The pooled report refers to attempts by paths relative to {@code baseDirectory}. */
@@ -56,6 +62,14 @@ public final class CampaignPool {
   }
 
   /**
+   * Adds what a manifest states. The report lists it unless it concerns other systems, or the added
+   * campaigns already show it.
+   */
+  public void addKnownCampaign(EarlierCampaign campaign) {
+    knownCampaigns.add(campaign);
+  }
+
+  /**
    * Stands for a campaign whose trials are unknown: it may be the rebuild of any profile's loss.
    */
   public void markAllTrialsPending() {
@@ -68,7 +82,7 @@ public final class CampaignPool {
    * control does on a system that may be that of a profile under test.
    */
   public void excludeCampaign(String campaignId) {
-    excludedIds.add(CampaignSeal.parseFirstId(campaignId));
+    requestedExclusions.add(campaignId);
   }
 
   /**
@@ -78,9 +92,86 @@ public final class CampaignPool {
    */
   public CampaignReport buildReport(double targetBound) {
     List<TrialSummary> merged = Pooling.mergeCopies(trials);
+    List<CampaignInfo> included = applyExclusions(listRetainedIds(merged));
     return new CampaignReport(
-        evaluateCampaigns(applyExclusions(listRetainedIds(merged)), merged, targetBound),
-        baseDirectory);
+        evaluateCampaigns(addKnownFindings(included, merged), merged, targetBound), baseDirectory);
+  }
+
+  /** Returns whether the report omits the added campaign {@code firstId}, unless it has a loss. */
+  public boolean isExcluded(String firstId) {
+    return listExcludedIds().contains(firstId);
+  }
+
+  /** The exclusion of a follow-up that no added copy has leaves the campaigns before it. */
+  private Set<String> listExcludedIds() {
+    return requestedExclusions.stream()
+        .filter(
+            campaignId -> {
+              CampaignInfo added = campaigns.get(CampaignSeal.parseFirstId(campaignId));
+              return added == null
+                  || added.open()
+                  || CampaignSeal.parseNumber(campaignId) <= Math.max(1, added.seals().size());
+            })
+        .map(CampaignSeal::parseFirstId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns {@code included}, whose last campaign also lists the relevant known campaigns. */
+  private List<CampaignInfo> addKnownFindings(
+      List<CampaignInfo> included, List<TrialSummary> merged) {
+    Set<String> ids = included.stream().map(CampaignInfo::campaignId).collect(Collectors.toSet());
+    List<TrialSummary> includedTrials =
+        merged.stream().filter(trial -> ids.contains(trial.campaignId())).toList();
+    Set<Fingerprint> tested = listTestedFingerprints(includedTrials);
+    CampaignScope scope = CampaignScopes.findScope(included, includedTrials);
+    // An exclusion that a campaign's own command stated also holds for its reports.
+    Set<String> exclusions = new HashSet<>(requestedExclusions);
+    exclusions.addAll(scope.excludedIds());
+    List<EarlierCampaign> additions =
+        knownCampaigns.stream()
+            .map(
+                known ->
+                    known
+                        .filterFindings(
+                            other ->
+                                tested.stream().anyMatch(own -> Fingerprints.mayMatch(own, other)))
+                        .applyExclusions(exclusions))
+            .filter(EarlierCampaign::mayWithholdYes)
+            .distinct()
+            .filter(
+                known ->
+                    !CampaignScopes.findScope(
+                            appendEarlier(included, List.of(known)), includedTrials)
+                        .equals(scope))
+            .toList();
+    return appendEarlier(included, additions);
+  }
+
+  private Set<Fingerprint> listTestedFingerprints(List<TrialSummary> includedTrials) {
+    return includedTrials.stream()
+        .filter(trial -> trial.expectation() == Expectation.ZERO_LOSS)
+        .flatMap(
+            trial ->
+                trial.attempts().stream()
+                    .map(
+                        attempt ->
+                            Fingerprints.ofAttempt(
+                                trial,
+                                Objects.requireNonNull(
+                                    settingsByDigest.get(trial.settingsDigest())),
+                                attempt)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns {@code included}, whose last campaign also lists {@code additions}. */
+  private static List<CampaignInfo> appendEarlier(
+      List<CampaignInfo> included, List<EarlierCampaign> additions) {
+    List<CampaignInfo> extended = new ArrayList<>(included);
+    CampaignInfo last = extended.remove(extended.size() - 1);
+    extended.add(
+        last.withEarlierCampaigns(
+            Stream.concat(last.earlierCampaigns().stream(), additions.stream()).toList()));
+    return extended;
   }
 
   private CampaignResult evaluateCampaigns(
@@ -97,6 +188,7 @@ public final class CampaignPool {
 
   /** Returns the campaigns with a loss that an exclusion must not remove. */
   private Set<String> listRetainedIds(List<TrialSummary> merged) {
+    Set<String> excludedIds = listExcludedIds();
     if (excludedIds.isEmpty()) {
       return Set.of();
     }
@@ -142,10 +234,8 @@ public final class CampaignPool {
     List<EarlierCampaign> inherited = new ArrayList<>();
     for (CampaignInfo campaign : listCampaigns()) {
       String campaignId = campaign.campaignId();
-      if (excludedIds.contains(campaignId) && !retainedIds.contains(campaignId)) {
-        inherited.add(
-            new EarlierCampaign(
-                campaignId, /* collected= */ false, /* excluded= */ true, List.of()));
+      if (isExcluded(campaignId) && !retainedIds.contains(campaignId)) {
+        inherited.add(EarlierCampaign.createUncollected(campaignId));
         inherited.addAll(campaign.earlierCampaigns());
       } else {
         included.add(campaign);
@@ -154,16 +244,12 @@ public final class CampaignPool {
     if (included.isEmpty()) {
       throw new UsageException("--exclude names every campaign of the report");
     }
-    CampaignInfo last = included.remove(included.size() - 1);
-    included.add(
-        last.withEarlierCampaigns(
-            Stream.concat(last.earlierCampaigns().stream(), inherited.stream()).toList()));
-    return included.stream()
+    return appendEarlier(included, inherited).stream()
         .map(
             campaign ->
                 campaign.withEarlierCampaigns(
                     campaign.earlierCampaigns().stream()
-                        .map(earlier -> earlier.applyExclusions(excludedIds))
+                        .map(earlier -> earlier.applyExclusions(requestedExclusions))
                         .toList()))
         .toList();
   }

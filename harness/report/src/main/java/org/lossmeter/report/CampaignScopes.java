@@ -37,16 +37,23 @@ final class CampaignScopes {
         campaigns.stream().flatMap(campaign -> campaign.earlierCampaigns().stream()).toList();
     List<EarlierCampaign> absent =
         earlier.stream()
-            .filter(
-                campaign -> !campaign.collected() && !includedIds.contains(campaign.campaignId()))
+            .filter(campaign -> !includedIds.contains(campaign.campaignId()))
+            .filter(campaign -> !campaign.collected() || !campaign.unresolved().isEmpty())
             .toList();
-    List<String> missingIds = listIds(absent.stream().filter(campaign -> !campaign.excluded()));
+    List<String> missingIds =
+        listIds(absent.stream().filter(campaign -> !campaign.collected() && !campaign.excluded()));
+    List<String> countedIds = listIds(absent.stream().filter(campaign -> !campaign.excluded()));
     return new CampaignScope(
         List.copyOf(includedIds),
         unsealedIds,
         missingIds,
-        listIds(absent.stream().filter(campaign -> !missingIds.contains(campaign.campaignId()))),
-        listOmittedLosses(earlier, trialsById));
+        listIds(absent.stream().filter(campaign -> !countedIds.contains(campaign.campaignId()))),
+        listOmittedLosses(earlier, trialsById),
+        absent.stream()
+            .filter(campaign -> !campaign.excluded() || !countedIds.contains(campaign.campaignId()))
+            .flatMap(campaign -> campaign.unresolved().stream())
+            .distinct()
+            .toList());
   }
 
   /** Attempts that no seal covers belong to an open follow-up, whatever the campaign states. */

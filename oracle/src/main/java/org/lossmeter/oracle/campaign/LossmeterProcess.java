@@ -33,6 +33,10 @@ final class LossmeterProcess implements AutoCloseable {
   LossmeterProcess(ProcessBuilder command, Path directory, int roundCount) throws IOException {
     timeout = BASE_TIMEOUT.plus(TIMEOUT_PER_ROUND.multipliedBy(roundCount - 1));
     outputFile = directory.resolve("console.log");
+    // The oracle's losses must not count against its other runs or the account's own campaigns.
+    command
+        .environment()
+        .put("XDG_STATE_HOME", directory.resolve("state").toAbsolutePath().toString());
     process = command.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start();
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.lossmeter.common.Lists;
 import org.lossmeter.result.CampaignAssessment;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Expectation;
@@ -18,6 +19,7 @@ import org.lossmeter.result.ProfileFinding.Kind;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.RowKey;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.UnresolvedFinding;
 import org.lossmeter.rules.campaign.CampaignInput.Assumptions;
 
 /** Computes the verdict, the bounds and the answers of a campaign or a pool of campaigns. */
@@ -81,9 +83,16 @@ public final class CampaignEvaluator {
         mayGetYes ? matches.listBlockingProfiles() : List.of();
     List<KnownLoss> blockingLosses =
         mayGetYes ? matches.listBlockingLosses(input.scope().knownLosses()) : List.of();
+    List<UnresolvedFinding> matchingUnresolved =
+        mayGetYes ? matches.listMatchingUnresolved(input.scope().knownUnresolved()) : List.of();
     List<ProfileFinding> findings = CampaignRules.checkProfile(variant.trials());
     if (mayGetYes) {
-      findings.addAll(checkSystem(variant, blockingProfiles.size() + blockingLosses.size()));
+      findings.addAll(
+          checkSystem(
+              variant,
+              blockingProfiles.size()
+                  + blockingLosses.size()
+                  + Lists.countMatches(matchingUnresolved, finding -> !finding.excluded())));
     }
     if (hasCurrentCampaign && isLegacy(variant.trials())) {
       findings.removeIf(finding -> !LEGACY_FINDINGS.contains(finding.kind()));
@@ -100,7 +109,8 @@ public final class CampaignEvaluator {
         createRows(variant, matches, correlation),
         findings,
         blockingProfiles,
-        blockingLosses);
+        blockingLosses,
+        matchingUnresolved);
   }
 
   /** Returns what rules out a yes for the variant's system, whatever its own rounds find. */

@@ -12,6 +12,7 @@ import org.lossmeter.result.KnownLoss;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.RowKey;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.UnresolvedFinding;
 
 /**
  * Finds what other profiles, variants and campaigns found on a system that may be one variant's.
@@ -93,6 +94,12 @@ final class MatchingRules {
 
   List<KnownLoss> listBlockingLosses(List<KnownLoss> knownLosses) {
     return knownLosses.stream().filter(loss -> mayMatch(loss.fingerprint())).toList();
+  }
+
+  List<UnresolvedFinding> listMatchingUnresolved(List<UnresolvedFinding> knownUnresolved) {
+    return knownUnresolved.stream()
+        .filter(finding -> finding.fingerprint() == null || mayMatch(finding.fingerprint()))
+        .toList();
   }
 
   /**

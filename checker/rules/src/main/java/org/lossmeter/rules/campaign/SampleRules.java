@@ -136,6 +136,13 @@ public final class SampleRules {
         != RoundClass.EXCLUDED;
   }
 
+  /**
+   * Returns whether the round of a running attempt is unresolved even if the harness has failed.
+   */
+  public static boolean staysUnresolved(RoundFindings round, boolean machineFailed) {
+    return classifyRound(round, /* harnessFailed= */ true, machineFailed) == RoundClass.UNRESOLVED;
+  }
+
   static boolean hasUnplannedLoss(RoundFindings round) {
     return round.lossBounds().lower() > 0
         && round.reasons().contains(Reason.UNPLANNED_DATABASE_FAULT);

@@ -265,8 +265,7 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<List<CampaignManifest.Version>> listCampaigns() {
-    return callAsync(
-        () -> campaignManifests.listManifests().stream().map(CampaignManifest::toVersion).toList());
+    return callAsync(campaignManifests::listVersions);
   }
 
   @Override

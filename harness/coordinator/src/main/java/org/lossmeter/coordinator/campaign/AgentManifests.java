@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
@@ -25,6 +26,9 @@ final class AgentManifests {
   /** Every agent lists every campaign, so no reply is retained after its merge. */
   private final Map<Version, Endpoint> holders = new ConcurrentHashMap<>();
 
+  /** The agents that replied, by the IDs of their intact copies. Most agents have the same ones. */
+  private final Map<Set<String>, Set<Endpoint>> agentsByIds = new ConcurrentHashMap<>();
+
   private final Set<Endpoint> silentAgents;
 
   /** Asks every agent which campaigns it knows. */
@@ -39,11 +43,38 @@ final class AgentManifests {
                     client
                         .getApi()
                         .listCampaigns()
-                        .thenAccept(
-                            versions ->
-                                versions.forEach(version -> holders.putIfAbsent(version, agent))))
+                        .thenAccept(versions -> addListing(agent, versions)))
             .failures()
             .keySet();
+  }
+
+  private void addListing(Endpoint agent, List<Version> versions) {
+    versions.forEach(version -> holders.putIfAbsent(version, agent));
+    agentsByIds
+        .computeIfAbsent(
+            versions.stream()
+                .filter(version -> !version.damaged())
+                .map(Version::campaignId)
+                .collect(Collectors.toSet()),
+            ids -> ConcurrentHashMap.newKeySet())
+        .add(agent);
+  }
+
+  /**
+   * Sends {@code manifest} to the agents that replied without an intact copy. The next campaign
+   * tries again for one that fails to store it.
+   */
+  void replicateManifest(CampaignManifest manifest) {
+    List<Endpoint> recipients =
+        agentsByIds.entrySet().stream()
+            .filter(entry -> !entry.getKey().contains(manifest.campaignId()))
+            .flatMap(entry -> entry.getValue().stream())
+            .toList();
+    CampaignManifest agentCopy = manifest.withInventory(List.of());
+    fleet.callAgents(
+        recipients,
+        REPLY_TIMEOUT,
+        (agent, client) -> client.getApi().storeCampaignManifest(fleet.getGeneration(), agentCopy));
   }
 
   /** Returns each agent's copy, or none if it does not know the campaign. */
@@ -57,6 +88,10 @@ final class AgentManifests {
   /** Returns the distinct versions of the agents' copies, by campaign ID. */
   Map<String, List<Version>> listVersions() {
     return Lists.groupBy(List.copyOf(holders.keySet()), Version::campaignId);
+  }
+
+  List<String> listDamagedIds() {
+    return holders.keySet().stream().filter(Version::damaged).map(Version::campaignId).toList();
   }
 
   int countSilentAgents() {

@@ -1,5 +1,8 @@
 package org.lossmeter.coordinator.campaign;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -22,11 +25,13 @@ public final class CampaignLookup {
    *
    * @throws UsageException if its ID is in use
    */
-  public static CampaignManifest createLocalCampaign(CampaignIdentity fresh) {
+  public static CampaignManifest createLocalCampaign(CampaignIdentity fresh) throws IOException {
+    requireUndamaged(fresh, StateDirectory.listDamagedIds());
     StateDirectory.findManifest(fresh.campaignId())
         .filter(
             manifest ->
                 manifest.isNewerThan(fresh.createManifest())
+                    || !manifest.findings().isEmpty()
                     || !fresh.matchesLabels(manifest.labels()))
         .ifPresent(
             manifest -> {
@@ -50,9 +55,37 @@ public final class CampaignLookup {
    * @throws UsageException if it has another plan, or ran without an inventory
    */
   public static Optional<CampaignIdentity> findCampaign(
-      Fleet fleet, CampaignIdentity fresh, Collection<StoredAttempt> attempts) {
-    return resolveId(fleet, fresh, attempts)
-        .flatMap(campaignId -> fetchIdentity(fleet, fresh.withCampaignId(campaignId), attempts));
+      Fleet fleet, CampaignIdentity fresh, Collection<StoredAttempt> attempts) throws IOException {
+    Optional<CampaignIdentity> known =
+        resolveId(fleet, fresh, attempts)
+            .flatMap(
+                campaignId -> fetchIdentity(fleet, fresh.withCampaignId(campaignId), attempts));
+    if (known.isEmpty()) {
+      requireUndamaged(fresh, StateDirectory.listDamagedIds());
+      requireUndamaged(fresh, new AgentManifests(fleet).listDamagedIds());
+    }
+    return known;
+  }
+
+  /** Returns {@code identity} with its campaign's latest goal, which a backup may lack. */
+  public static CampaignIdentity updateGoal(Fleet fleet, Path directory, CampaignIdentity identity)
+      throws IOException {
+    AgentManifests agents = new AgentManifests(fleet);
+    List<CampaignManifest> copies =
+        new ArrayList<>(
+            agents.fetchManifests(
+                agents.listVersions().getOrDefault(identity.campaignId(), List.of())));
+    StateDirectory.findManifest(identity.campaignId()).ifPresent(copies::add);
+    return identity.withGoal(RecordedCampaigns.findLatestGoal(directory, identity, copies));
+  }
+
+  /** A new campaign would replace the damaged manifest, which may have listed a loss. */
+  private static void requireUndamaged(CampaignIdentity fresh, List<String> damagedIds) {
+    if (damagedIds.contains(fresh.campaignId())) {
+      throw new UsageException(
+          "campaign %s exists, but its manifest is damaged; pass its directory as --output, or choose another --id"
+              .formatted(fresh.campaignId()));
+    }
   }
 
   private static Optional<CampaignIdentity> fetchIdentity(
@@ -122,7 +155,8 @@ public final class CampaignLookup {
    * match takes precedence, because no other {@code --id} selects that campaign.
    */
   private static Optional<String> resolveId(
-      Fleet fleet, CampaignIdentity requested, Collection<StoredAttempt> attempts) {
+      Fleet fleet, CampaignIdentity requested, Collection<StoredAttempt> attempts)
+      throws IOException {
     Set<String> ids = new TreeSet<>(new AgentManifests(fleet).listVersions().keySet());
     attempts.forEach(
         attempt -> ids.add(CampaignIdentity.parseLabels(attempt.plan().labels()).campaignId()));

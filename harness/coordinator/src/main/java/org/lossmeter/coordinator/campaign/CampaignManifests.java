@@ -53,7 +53,8 @@ public final class CampaignManifests {
     Optional<CampaignManifest> local =
         Optional.ofNullable(context.initialManifest())
             .or(() -> StateDirectory.findManifest(manifest.campaignId()));
-    manifest = mergeCopies(local).orElse(manifest);
+    // This run may have another --bound than the earlier ones.
+    manifest = mergeCopies(local).orElse(manifest).withLabels(context.identity().toLabels());
     queue.getFindings().addManifest(manifest);
     if (local.filter(copy -> !manifest.isNewerThan(copy)).isPresent()
         || (isComplete() && !manifest.open())) {

@@ -3,14 +3,13 @@ package org.lossmeter.coordinator.campaign;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.lossmeter.common.Lists;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.control.CampaignManifest.Finding;
@@ -24,8 +23,9 @@ import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignSeal;
 
 /**
- * The other campaigns that stand between a campaign and a yes: those that its agents know as
- * unsealed, as uncollected, or with a loss. Confined to the scheduler's thread.
+ * The other campaigns that stand between a campaign and a yes: those with a loss or an unresolved
+ * round that its agents or the state directory know of, and those that are unsealed or uncollected
+ * on its agents. Confined to the scheduler's thread.
  */
 final class EarlierCampaigns {
   private final CampaignContext context;
@@ -33,6 +33,9 @@ final class EarlierCampaigns {
 
   /** By the ID of the first campaign of each directory. */
   private final Map<String, EarlierCampaign> campaigns = new TreeMap<>();
+
+  /** The keys of {@code campaigns} that only the state directory knows. */
+  private final Set<String> foreignIds = new HashSet<>();
 
   EarlierCampaigns(CampaignContext context, TrialQueue queue) {
     this.context = context;
@@ -52,31 +55,54 @@ final class EarlierCampaigns {
     for (EarlierCampaign campaign : listCampaigns()) {
       if (!campaign.collected() && !campaign.excluded()) {
         context.logLine(
-            "Campaign %s is unsealed or uncollected, which withholds a yes. Continue it with --id %s, or name it in --exclude."
+            "Campaign %s is unsealed or uncollected, or its manifest is damaged, which withholds a yes. Continue it with --id %s, or name it in --exclude."
                 .formatted(
                     campaign.campaignId(), CampaignSeal.parseFirstId(campaign.campaignId())));
       }
     }
   }
 
-  /** Most campaigns have a losing control, so those on other systems are omitted. */
+  /**
+   * Most campaigns have a losing control, and the state directory spans all of an account's
+   * systems, so those findings are omitted unless they may concern this campaign.
+   */
   List<EarlierCampaign> listCampaigns() {
-    return campaigns.values().stream()
+    return campaigns.entrySet().stream()
         .map(
-            campaign ->
-                campaign.filterLosses(
-                    loss -> !loss.control() || queue.mayHaveTested(loss.fingerprint())))
+            entry ->
+                foreignIds.contains(entry.getKey())
+                    ? entry.getValue().filterFindings(queue::mayHaveTested)
+                    : entry
+                        .getValue()
+                        .filterLosses(
+                            loss -> !loss.control() || queue.mayHaveTested(loss.fingerprint())))
         .filter(EarlierCampaign::mayWithholdYes)
         .map(campaign -> campaign.applyExclusions(context.excludedIds()))
         .toList();
   }
 
-  /** Asks the agents. The agent of a campaign without an inventory knows no other. */
+  /** Asks the agents and the state directory. The agent without an inventory knows no campaign. */
   void updateCampaigns() throws IOException {
-    Fleet fleet = context.getFleet();
-    if (fleet.isLocal()) {
-      return;
+    Map<String, CampaignManifest> localCopies = new TreeMap<>();
+    StateDirectory.listManifests()
+        .forEach(
+            local -> localCopies.merge(local.campaignId(), local, CampaignManifest::mergeWith));
+    Set<String> handledIds = new HashSet<>(Set.of(context.identity().campaignId()));
+    if (!context.getFleet().isLocal()) {
+      handledIds.addAll(updateFromAgents(localCopies));
     }
+    localCopies.keySet().removeAll(handledIds);
+    localCopies.values().forEach(this::mergeForeignCampaign);
+    StateDirectory.listDamagedIds().stream()
+        .filter(campaignId -> !handledIds.contains(campaignId))
+        .forEach(
+            campaignId -> mergeCampaign(campaignId, EarlierCampaign.createUncollected(campaignId)));
+  }
+
+  /** Returns the IDs of the campaigns that the agents know, or that a silent one may know. */
+  private Set<String> updateFromAgents(Map<String, CampaignManifest> localCopies)
+      throws IOException {
+    Fleet fleet = context.getFleet();
     AgentManifests agents = new AgentManifests(fleet);
     Map<String, List<Version>> versionsById = agents.listVersions();
     Map<String, List<StoredAttempt>> attemptsById =
@@ -85,37 +111,56 @@ final class EarlierCampaigns {
                 .filter(attempt -> AttemptKey.isUnderTestOrControl(attempt.plan().labels()))
                 .toList(),
             attempt -> CampaignIdentity.parseLabels(attempt.plan().labels()).campaignId());
-    Map<String, CampaignManifest> localCopies =
-        StateDirectory.listManifests().stream()
-            .filter(
-                local ->
-                    versionsById.containsKey(local.campaignId())
-                        || attemptsById.containsKey(local.campaignId())
-                        || agents.isAnySilent(local.inventory()))
-            .collect(
-                Collectors.toMap(
-                    CampaignManifest::campaignId,
-                    Function.identity(),
-                    CampaignManifest::mergeWith));
     Set<String> campaignIds = new TreeSet<>(versionsById.keySet());
     campaignIds.addAll(attemptsById.keySet());
-    campaignIds.addAll(localCopies.keySet());
+    localCopies.values().stream()
+        .filter(local -> agents.isAnySilent(local.inventory()))
+        .forEach(local -> campaignIds.add(local.campaignId()));
     campaignIds.remove(context.identity().campaignId());
     for (String campaignId : campaignIds) {
       List<Version> versions = versionsById.getOrDefault(campaignId, List.of());
       List<StoredAttempt> attempts = attemptsById.getOrDefault(campaignId, List.of());
-      // The manifest of a sealed campaign without losses or attempts adds nothing to its version.
+      // The manifest of a sealed campaign without findings or attempts adds nothing to its version.
       boolean needed =
           !attempts.isEmpty()
               || campaigns.containsKey(campaignId)
               || versions.stream().anyMatch(version -> version.open() || version.hasLoss());
       List<CampaignManifest> copies =
           new ArrayList<>(needed ? agents.fetchManifests(versions) : List.of());
+      copies.stream()
+          .reduce(CampaignManifest::mergeWith)
+          .filter(CampaignManifest::hasLossOrUnresolvedRound)
+          .ifPresent(
+              manifest -> {
+                // The findings must outlast the machines that have them now.
+                agents.replicateManifest(manifest);
+                StateDirectory.storeForeignManifest(manifest.withInventory(fleet.listAgents()));
+              });
       Optional.ofNullable(localCopies.get(campaignId)).ifPresent(copies::add);
       if (needed || !copies.isEmpty()) {
+        foreignIds.remove(campaignId);
         mergeCampaign(campaignId, describeCampaign(campaignId, copies, attempts));
       }
     }
+    return campaignIds;
+  }
+
+  /**
+   * A campaign that ran elsewhere counts by its findings alone. Otherwise each interrupted
+   * experiment of an account would withhold all its later answers.
+   */
+  private void mergeForeignCampaign(CampaignManifest manifest) {
+    String firstId = manifest.campaignId();
+    EarlierCampaign known = campaigns.get(firstId);
+    EarlierCampaign current = RecordedCampaigns.describeManifest(manifest);
+    EarlierCampaign merged = known == null ? current : known.mergeWith(current);
+    // The agents that showed an earlier run an unsealed campaign may hold a finding of it.
+    boolean awaited = known != null && !known.collected();
+    campaigns.remove(firstId);
+    if (known == null) {
+      foreignIds.add(firstId);
+    }
+    mergeCampaign(firstId, awaited ? merged : merged.markCollected());
   }
 
   /** The agents that told an earlier run of a loss or a follow-up may be unreachable now. */
@@ -149,14 +194,7 @@ final class EarlierCampaigns {
         collected &= summary.isPresent();
       }
     }
-    collected &= !findings.exceedsManifest(manifest);
-    List<CampaignSeal> seals = manifest.seals();
-    String campaignId =
-        collected && !seals.isEmpty()
-            ? seals.get(seals.size() - 1).campaignId()
-            : CampaignSeal.formatNextId(firstId, seals);
-    return new EarlierCampaign(
-        campaignId, collected, /* excluded= */ false, findings.listLosses(firstId));
+    return findings.describeCampaign(manifest, collected && !findings.exceedsManifest(manifest));
   }
 
   /** Returns whether the agents may hold evidence that the campaign's coordinators never saw. */

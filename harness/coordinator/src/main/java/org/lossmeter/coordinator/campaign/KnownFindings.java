@@ -16,12 +16,17 @@ import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.report.EarlierCampaign;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.CampaignSeal;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.KnownLoss;
+import org.lossmeter.result.UnresolvedFinding;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.SampleRules;
 
 /**
  * What any coordinator of a campaign has seen against zero loss, by attempt ID. A result that lacks
@@ -69,16 +74,59 @@ public final class KnownFindings {
 
   /** Records that a running attempt under test lacks acknowledged writes. */
   void addMissingAcks(CampaignTrial trial, String attemptId, long lostCount, long revision) {
+    addRunningFinding(trial, attemptId, CampaignManifest.Severity.MISSING_ACK, lostCount, revision);
+  }
+
+  /**
+   * Records what the rounds of a running attempt have found, which its coordinator may not outlive.
+   *
+   * @param machineMayFail whether a machine's failure may yet explain an unverified round
+   */
+  void addRunningAttempt(
+      CampaignTrial trial,
+      String attemptId,
+      List<RoundFindings> rounds,
+      int segmentCount,
+      boolean machineMayFail) {
+    long lostCount = RoundFindings.sumLossBounds(rounds).lower();
+    boolean lacksAcks =
+        lostCount > 0 || rounds.stream().anyMatch(round -> round.acknowledgedLogOnly() > 0);
+    boolean underTest = trial.expectation() == Expectation.ZERO_LOSS;
+    if (lacksAcks && underTest) {
+      addMissingAcks(trial, attemptId, lostCount, segmentCount);
+    } else if (lacksAcks && trial.expectation() == Expectation.LOSS) {
+      addRunningFinding(trial, attemptId, CampaignManifest.Severity.NONE, lostCount, segmentCount);
+    } else if (underTest
+        && !findings.containsKey(attemptId)
+        && rounds.stream()
+            .anyMatch(
+                round -> round.finished() && SampleRules.staysUnresolved(round, machineMayFail))) {
+      // The attempt's result has the same segments and knows why it ended, so it must prevail.
+      addRunningFinding(
+          trial, attemptId, CampaignManifest.Severity.UNRESOLVED, 0, segmentCount - 1);
+    }
+  }
+
+  private void addRunningFinding(
+      CampaignTrial trial,
+      String attemptId,
+      CampaignManifest.Severity severity,
+      long lostCount,
+      long revision) {
     CampaignManifest.Finding known = findings.get(attemptId);
-    if (known == null || known.revision() < revision) {
+    // Every agent receives each change, and a control loses writes in most of its rounds.
+    if (known == null
+        || (known.revision() < revision
+            && (severity != CampaignManifest.Severity.NONE || known.fingerprintDigest() == null))) {
       addFinding(
           attemptId,
           new CampaignManifest.Finding(
               trial.id(),
-              CampaignManifest.Severity.MISSING_ACK,
+              severity,
               lostCount,
               revision,
-              addFingerprint(trial, null)));
+              addFingerprint(trial, null),
+              /* calibration= */ false));
     }
   }
 
@@ -99,9 +147,11 @@ public final class KnownFindings {
               control ? CampaignManifest.Severity.NONE : assessSeverity(attempt),
               countLost(attempt),
               attempt.counts() == null ? revision : CampaignManifest.Finding.FINAL_REVISION,
-              (underTest || control) && AttemptRules.hasMissingAck(attempt)
+              ((underTest || control) && AttemptRules.hasMissingAck(attempt))
+                      || (underTest && AttemptRules.isUnresolved(attempt))
                   ? addFingerprint(trial, attempt)
-                  : null));
+                  : null,
+              /* calibration= */ !underTest && !control));
     }
   }
 
@@ -132,12 +182,42 @@ public final class KnownFindings {
             entry -> entry.getValue().exceedsFinding(manifest.findings().get(entry.getKey())));
   }
 
+  /**
+   * Returns these findings as those of the campaign of {@code manifest}.
+   *
+   * @param collected whether the campaign is sealed, and its seals cover these findings
+   */
+  EarlierCampaign describeCampaign(CampaignManifest manifest, boolean collected) {
+    String firstId = manifest.campaignId();
+    List<CampaignSeal> seals = manifest.seals();
+    return new EarlierCampaign(
+        collected && !seals.isEmpty()
+            ? seals.get(seals.size() - 1).campaignId()
+            : CampaignSeal.formatNextId(firstId, seals),
+        collected,
+        /* excluded= */ false,
+        listLosses(firstId),
+        copyTo(manifest).hasLossOrUnresolvedRound() ? listUnresolved(firstId) : List.of());
+  }
+
+  private List<UnresolvedFinding> listUnresolved(String campaignId) {
+    return findings.values().stream()
+        .filter(CampaignManifest.Finding::hasUnresolvedRound)
+        .map(CampaignManifest.Finding::fingerprintDigest)
+        .distinct()
+        .sorted(Comparator.nullsFirst(Comparator.naturalOrder()))
+        .map(
+            digest ->
+                new UnresolvedFinding(campaignId, fingerprints.get(digest), /* excluded= */ false))
+        .toList();
+  }
+
   /** Returns the lost writes of the attempts under test and the controls, summed by fingerprint. */
-  List<KnownLoss> listLosses(String campaignId) {
+  private List<KnownLoss> listLosses(String campaignId) {
     Map<String, Long> countsByDigest = new TreeMap<>();
     Set<String> digestsUnderTest = new HashSet<>();
     for (CampaignManifest.Finding finding : findings.values()) {
-      if (finding.fingerprintDigest() != null) {
+      if (finding.fingerprintDigest() != null && !finding.hasUnresolvedRound()) {
         countsByDigest.merge(finding.fingerprintDigest(), finding.lostCount(), Long::sum);
         if (finding.severity() != CampaignManifest.Severity.NONE) {
           digestsUnderTest.add(finding.fingerprintDigest());
@@ -195,7 +275,7 @@ public final class KnownFindings {
   }
 
   /**
-   * Selects the most severe findings, and beyond the limit one loss of each further fingerprint.
+   * Selects the most severe findings, and beyond the limit one finding of each further fingerprint.
    */
   private Map<String, CampaignManifest.Finding> selectManifestFindings() {
     List<Map.Entry<String, CampaignManifest.Finding>> reported =
@@ -212,7 +292,9 @@ public final class KnownFindings {
     Set<String> digests = new HashSet<>();
     for (Map.Entry<String, CampaignManifest.Finding> entry : reported) {
       String digest = entry.getValue().fingerprintDigest();
-      if ((digest != null && digests.add(digest)) || selected.size() < MAX_MANIFEST_FINDING_COUNT) {
+      // An unresolved round can be excluded, so it cannot stand for a control's loss.
+      if ((digest != null && digests.add(digest + entry.getValue().hasUnresolvedRound()))
+          || selected.size() < MAX_MANIFEST_FINDING_COUNT) {
         selected.put(entry.getKey(), entry.getValue());
       }
     }

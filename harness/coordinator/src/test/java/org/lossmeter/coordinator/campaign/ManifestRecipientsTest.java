@@ -46,7 +46,8 @@ class ManifestRecipientsTest {
   @Test
   void sendsFindingsSealsAndNewCoordinatorsToEveryAgent() {
     CampaignManifest.Finding finding =
-        new CampaignManifest.Finding("trial", CampaignManifest.Severity.MISSING_ACK, 1, 1, null);
+        new CampaignManifest.Finding(
+            "trial", CampaignManifest.Severity.MISSING_ACK, 1, 1, null, false);
     for (CampaignManifest next :
         List.of(
             STARTED.withFindings(Map.of("id", finding)),

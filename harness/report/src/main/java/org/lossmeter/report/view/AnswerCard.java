@@ -12,6 +12,7 @@ import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.TrialSummary;
+import org.lossmeter.result.UnresolvedFinding;
 
 /** The sentences that say what one profile's answer means and rests on, in every format. */
 public record AnswerCard(
@@ -93,9 +94,10 @@ public record AnswerCard(
 
   private static String describeUnresolved(ProfileView view) {
     CampaignTotals totals = view.getProfile().totals();
+    List<UnresolvedFinding> earlier = view.getProfile().matchingUnresolved();
     return Phrases.joinSentences(
         totals.unresolvedRounds() == 0
-            ? NO_ROUND
+            ? (earlier.isEmpty() ? NO_ROUND : "None in this report's trials.")
             : "%s under %s may have hidden a loss."
                 .formatted(
                     formatCount(totals.unresolvedRounds(), "round"),
@@ -107,7 +109,16 @@ public record AnswerCard(
                 + ", which the risk counts as lost.",
         totals.uncountedFaults() == 0
             ? ""
-            : formatCount(totals.uncountedFaults(), "injected fault") + " went uncounted.");
+            : formatCount(totals.uncountedFaults(), "injected fault") + " went uncounted.",
+        earlier.stream()
+            .map(AnswerCard::describeEarlierRound)
+            .distinct()
+            .collect(Collectors.joining(" ")));
+  }
+
+  private static String describeEarlierRound(UnresolvedFinding finding) {
+    return "Campaign %s had an unresolved round on what may be the same system%s."
+        .formatted(finding.campaignId(), finding.excluded() ? ", which --exclude sets aside" : "");
   }
 
   private static String describeScope(ProfileView view) {

@@ -3,6 +3,7 @@ package org.lossmeter.report.view;
 import static org.lossmeter.common.Numbers.formatCount;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.recording.observation.MissingInput;
@@ -35,13 +36,8 @@ public record ObstacleText(ProfileView view) {
       case UNRESOLVED_ROUNDS, CALIBRATION_FAILED ->
           "The findings rule out a yes, and further nights do not change that.";
       case MATCHING_FINDING ->
-          "A yes is ruled out, because "
-              + describeBlockers()
-              + "."
-              // A report cannot omit a loss that the campaigns' agents know.
-              + (view.getProfile().blockingLosses().isEmpty()
-                  ? " If you have since repaired the servers in a way that their settings do not show, omit the earlier nights from the report."
-                  : "");
+          "A yes is ruled out, because %s. If you have since repaired the servers in a way that their settings do not show, see \"Earlier campaigns\" in docs/campaigns.md."
+              .formatted(describeBlockers());
       case LEGACY_FORMAT -> "Recordings of formats 1 to 7 never support a yes; run new trials.";
       case UNKNOWN_SETTINGS ->
           "The servers did not report "
@@ -53,7 +49,7 @@ public record ObstacleText(ProfileView view) {
           "A yes needs the seal of %s, because an unfinished attempt may have found a loss; wait for a running campaign, or continue a stopped one with --resume and the build that ran it."
               .formatted(String.join(", ", view.getScope().unsealedIds()));
       case MISSING_CAMPAIGNS ->
-          "The agents know of %s, which may have found a loss; add it to the report, or name it in --exclude."
+          "The report lacks campaign %s, which may have found a loss; add it to the report, or name it in --exclude."
               .formatted(String.join(", ", view.getScope().missingIds()));
       case CONTROL_NOT_PASSED -> "A control or calibration has not passed; see the findings.";
       case UNPROVEN_FAULTS ->
@@ -76,7 +72,7 @@ public record ObstacleText(ProfileView view) {
   /** Returns a clause. */
   public String describeBlockers() {
     ProfileSummary profile = view.getProfile();
-    return Stream.concat(
+    return Stream.of(
             profile.blockingProfiles().stream()
                 .map(
                     other ->
@@ -91,7 +87,19 @@ public record ObstacleText(ProfileView view) {
                                 loss.lostCount() == 0
                                     ? "kept acknowledged writes only in a log"
                                     : "lost "
-                                        + formatCount(loss.lostCount(), "acknowledged write"))))
+                                        + formatCount(loss.lostCount(), "acknowledged write"))),
+            profile.matchingUnresolved().stream()
+                .filter(finding -> !finding.excluded())
+                .map(
+                    finding ->
+                        "campaign %s, which this report omits and --exclude does not name, had an unresolved round %s"
+                            .formatted(
+                                finding.campaignId(),
+                                finding.fingerprint() == null
+                                    ? "with settings that it did not record"
+                                    : "with these settings"))
+                .distinct())
+        .flatMap(Function.identity())
         .collect(Collectors.joining(", and "));
   }
 
