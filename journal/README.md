@@ -6,6 +6,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 ## Counting and verdicts
 
 - [Reconciliation](reconciliation.md)
+- [Verifying the results of another build of the same format](corrected-rules.md)
 - [Uncertain outcomes](uncertain-outcomes.md)
 - [Closing a connection without discarding a reply](closing-connections.md)
 - [History segments: store what was observed, and judge it in one place](history-segments.md)

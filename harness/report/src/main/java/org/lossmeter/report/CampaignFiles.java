@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import org.lossmeter.common.BuildInfo;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -45,8 +46,8 @@ public final class CampaignFiles {
   }
 
   /**
-   * Reads {@code campaign.json} without verifying it. An earlier format is imported, which reads
-   * its recordings.
+   * Reads {@code campaign.json} without verifying it. That of another build is judged again, which
+   * reads its recordings.
    *
    * @throws UsageException if the file is missing, malformed or of another format version
    */
@@ -70,7 +71,10 @@ public final class CampaignFiles {
                 + "; this build reads versions 1 to "
                 + CampaignResult.FORMAT_VERSION);
       }
-      return Json.fromBytes(content, CampaignResult.class);
+      CampaignResult stored = Json.fromBytes(content, CampaignResult.class);
+      return stored.reportBuildVersion().equals(BuildInfo.getVersion())
+          ? stored
+          : new OtherBuildCampaign(campaignDirectory, stored).judgeCampaign();
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException(file + " is malformed: " + e.getMessage(), e);
     }
@@ -91,6 +95,17 @@ public final class CampaignFiles {
         ? Optional.of(
             new LegacyCampaign(campaignDirectory, Json.fromBytes(content, JsonNode.class)))
         : Optional.empty();
+  }
+
+  /** Like {@link #findLegacyCampaign}, if it has the current format and another build wrote it. */
+  static Optional<OtherBuildCampaign> findOtherBuildCampaign(Path campaignDirectory)
+      throws IOException {
+    byte[] content = Files.readAllBytes(campaignDirectory.resolve(CAMPAIGN_JSON));
+    return Optional.of(content)
+        .filter(document -> parseFormatVersion(document) == CampaignResult.FORMAT_VERSION)
+        .map(document -> Json.fromBytes(document, CampaignResult.class))
+        .filter(stored -> !stored.reportBuildVersion().equals(BuildInfo.getVersion()))
+        .map(stored -> new OtherBuildCampaign(campaignDirectory, stored));
   }
 
   /** Reads no further than the property, which is the first of megabytes. Returns 0 without it. */

@@ -27,9 +27,6 @@ import org.lossmeter.rules.legacy.LegacyImporter;
  * attempt.
  */
 record LegacyCampaign(Path directory, JsonNode document) {
-  private static final String ENTRY_PROBLEM =
-      ": the entry in campaign.json differs from the recording";
-
   /** Returns the result that the current campaign rules give for the imported attempts. */
   CampaignResult importCampaign() throws IOException {
     List<CampaignInfo> campaigns = new ArrayList<>();
@@ -59,7 +56,7 @@ record LegacyCampaign(Path directory, JsonNode document) {
         // A killed coordinator may have replaced an invalid recording without listing the new one.
         boolean replaceable = trial.pending() && !entry.has("counts");
         if (!replaceable && !matchesAttempt(entry, attempt)) {
-          problems.add(attempt.directory() + ENTRY_PROBLEM);
+          problems.add(attempt.directory() + ": " + Verification.ENTRY_PROBLEM);
         } else if (attempt.recordingDigest() != null && !attempt.evidence().legacyFormat()) {
           problems.add(
               "%s: the recording is newer than campaign.json's format_version %s"
@@ -73,8 +70,8 @@ record LegacyCampaign(Path directory, JsonNode document) {
     return problems;
   }
 
-  /** Names the stored verdict and each stored yes or no that {@code imported} does not have. */
-  List<String> listCorrections(CampaignResult imported) {
+  /** Names the verdict and each answer of {@code document} that {@code imported} does not have. */
+  static List<String> listCorrections(JsonNode document, CampaignResult imported) {
     List<String> corrections = new ArrayList<>();
     String verdict = imported.verdict().getLabel();
     if (!verdict.equals(document.path("verdict").asText())) {

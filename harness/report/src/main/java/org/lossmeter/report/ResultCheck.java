@@ -1,9 +1,12 @@
 package org.lossmeter.report;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
 import org.lossmeter.report.view.LegacyText;
 import org.lossmeter.result.LegacyOrigin;
@@ -12,7 +15,7 @@ import org.lossmeter.result.TrialResult;
 /**
  * The comparison of one {@code result.json} with the result that its recording gives.
  *
- * @param correction how an intact result of an earlier format differs from the current one
+ * @param correction how an intact result of another build differs from the current one
  */
 record ResultCheck(Optional<String> problem, Optional<String> correction) {
 
@@ -29,9 +32,24 @@ record ResultCheck(Optional<String> problem, Optional<String> correction) {
     if (result.legacy() != null) {
       return compareImportedResult(result, result.legacy());
     }
-    return Sha256.computeHex(resultFile).equals(Sha256.computeHex(result::writeJson))
-        ? ofIntact(Optional.empty())
-        : ofProblem(DIFFERENCE);
+    if (Sha256.computeHex(resultFile).equals(Sha256.computeHex(result::writeJson))) {
+      return ofIntact(Optional.empty());
+    }
+    return result.trial().buildVersion().equals(BuildInfo.getVersion())
+        ? ofProblem(DIFFERENCE)
+        : compareOtherBuildResult(Files.readAllBytes(resultFile), result);
+  }
+
+  private static ResultCheck compareOtherBuildResult(byte[] content, TrialResult result) {
+    try {
+      OtherBuildResult other =
+          new OtherBuildResult(Json.fromBytes(content, TrialResult.class), result);
+      return other.isIntact()
+          ? ofIntact(Optional.of(other.describeCorrection()))
+          : ofProblem(DIFFERENCE);
+    } catch (UncheckedIOException malformed) {
+      return ofProblem(DIFFERENCE);
+    }
   }
 
   private static ResultCheck compareImportedResult(TrialResult result, LegacyOrigin origin) {

@@ -23,7 +23,7 @@ import org.lossmeter.result.TrialSummary;
  * The outcome of checking published results against their recordings.
  *
  * @param problems one line per mismatch; empty if everything agrees
- * @param corrections one line per intact result of an earlier format that now reads differently
+ * @param corrections one line per intact result of another build that now reads differently
  * @param uncheckedReportCount report files of other builds, which this one cannot reproduce
  */
 public record Verification(
@@ -33,6 +33,8 @@ public record Verification(
 
   static final String TOTALS_PROBLEM =
       "campaign.json: the verdict, rows or totals differ from those that its attempts give";
+
+  static final String ENTRY_PROBLEM = "the entry in campaign.json differs from the recording";
 
   private static final String TRIALS_DIRECTORY = "trials";
 
@@ -125,6 +127,8 @@ public record Verification(
       }
     }
     Optional<LegacyCampaign> legacy = CampaignFiles.findLegacyCampaign(campaignDirectory);
+    Optional<OtherBuildCampaign> otherBuild =
+        CampaignFiles.findOtherBuildCampaign(campaignDirectory);
     Verification attempts =
         combine(verifyAttempts(campaignDirectory, campaign, counted, useCache, legacy.isPresent()));
     problems.addAll(attempts.problems());
@@ -139,12 +143,12 @@ public record Verification(
             });
     if (problems.isEmpty() && legacy.isPresent()) {
       problems.addAll(legacy.get().listProblems(campaign));
-      corrections.addAll(legacy.get().listCorrections(campaign));
-    } else if (problems.isEmpty()) {
-      StoredReports.checkReportBuild(campaign).ifPresent(problems::add);
-      if (!StoredReports.isConsistent(campaign)) {
-        problems.add(TOTALS_PROBLEM);
-      }
+      corrections.addAll(LegacyCampaign.listCorrections(legacy.get().document(), campaign));
+    } else if (problems.isEmpty() && otherBuild.isPresent()) {
+      problems.addAll(otherBuild.get().listProblems(campaign));
+      corrections.addAll(otherBuild.get().listCorrections(campaign));
+    } else if (problems.isEmpty() && !StoredReports.isConsistent(campaign)) {
+      problems.add(TOTALS_PROBLEM);
     }
     if (!running) {
       problems.addAll(
@@ -167,7 +171,9 @@ public record Verification(
             results,
             legacy.isPresent()
                 ? StoredReports.verifyLegacyReports(legacy.get())
-                : StoredReports.verifyCampaignReports(campaignDirectory, campaign)));
+                : StoredReports.verifyCampaignReports(
+                    campaignDirectory,
+                    otherBuild.map(OtherBuildCampaign::stored).orElse(campaign))));
   }
 
   private static Set<Path> listDirectories(Path campaignDirectory, CampaignResult campaign) {
@@ -263,7 +269,7 @@ public record Verification(
 
     if (!(imported && result.legacy() != null)
         && !AttemptReader.readSummary(campaignDirectory, directory, result).equals(attempt)) {
-      return Optional.of("the entry in campaign.json differs from the recording");
+      return Optional.of(ENTRY_PROBLEM);
     }
     if (!belongsToTrial(attempt, result.fault(), trial)) {
       return Optional.of("the recorded settings are not those of trial " + trial.trialId());
