@@ -8,5 +8,14 @@ import org.lossmeter.recording.IdentitySet;
  *
  * @param olderRowCount see {@link RowReader#countOlderRows}
  * @param newRows the others, which {@link RowReader#takeCursor} has already read
+ * @param logComplete whether the log that was read is known to be whole from the cursor on
  */
-public record SkippedRows(long olderRowCount, IdentitySet newRows) {}
+public record SkippedRows(long olderRowCount, IdentitySet newRows, boolean logComplete) {
+  public SkippedRows(long olderRowCount, IdentitySet newRows) {
+    this(olderRowCount, newRows, /* logComplete= */ false);
+  }
+
+  public SkippedRows markLogComplete() {
+    return new SkippedRows(olderRowCount, newRows, /* logComplete= */ true);
+  }
+}

@@ -40,6 +40,8 @@ import org.lossmeter.recording.observation.RoleObservation;
  *     upper bound
  * @param roundFindings the parts of {@code roundLoss} and the other findings, by round
  * @param keptRounds the finished rounds of an invalid trial that keep their verdicts
+ * @param workerFailureRounds the rounds whose absent uncovered writes are all those of a failed
+ *     worker
  * @param reasonDetails one description for each element of {@code reasons}
  * @param causes what the settings and events say about the cause of a loss
  * @param lostByNode lost writes by the node that acknowledged them
@@ -63,6 +65,8 @@ public record TrialResult(
         List<RoundFindings> roundFindings,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Round> keptRounds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> workerFailureRounds,
     List<String> reasonDetails,
     List<String> causes,
     Diagnosis diagnosis,
@@ -192,6 +196,7 @@ public record TrialResult(
         LossBounds.ZERO.equals(roundLoss) ? null : roundLoss,
         roundFindings,
         List.of(),
+        List.of(),
         details,
         List.of(),
         Diagnosis.NONE,
@@ -239,6 +244,7 @@ public record TrialResult(
         counts,
         lossBounds,
         null,
+        List.of(),
         List.of(),
         List.of(),
         reasons.listDetails(),

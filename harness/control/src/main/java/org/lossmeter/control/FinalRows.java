@@ -84,9 +84,14 @@ public record FinalRows(
         returned.withValid(returned.valid().union(skipped.get().newRows())),
         log.finish(),
         reader.isLogReadable(),
-        LogCoverage.PURGED,
+        skipped.get().logComplete() ? LogCoverage.COMPLETE : LogCoverage.PURGED,
         skipped.get().olderRowCount(),
         List.of());
+  }
+
+  /** Returns whether {@code log} must hold each row of {@code state} from the cursor on. */
+  public boolean hasCompleteLog() {
+    return logReadable && logCoverage == LogCoverage.COMPLETE;
   }
 
   /** Returns {@code trial} with the coverage of this final read's log. */

@@ -50,6 +50,9 @@ public interface WorkerApi {
    */
   CompletableFuture<Checkpoint> takeCheckpoint(String name);
 
+  /** Returns the committed entries so far, which reserve every write that has been sent. */
+  CompletableFuture<Checkpoint> getCommittedPrefix();
+
   /**
    * Drains the connections, releases the unsent reservations, and completes once that is committed.
    */

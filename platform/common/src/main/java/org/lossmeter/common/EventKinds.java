@@ -97,6 +97,9 @@ public final class EventKinds {
   /** An {@link #APPLICATION_PROBLEM} has this detail if an ack followed another recorded answer. */
   public static final String RETRACTION = "retraction";
 
+  /** An {@link #APPLICATION_PROBLEM} has this detail if it cannot make a write uncovered. */
+  public static final String OUTCOMES_UNAFFECTED = "outcomes_unaffected";
+
   /**
    * Like {@link #ACKS_STARTED} or {@link #ACKS_STOPPED}, for the application's acks without a node.
    */

@@ -68,18 +68,20 @@ record BinlogReader(AdapterContext context, Flavor flavor, SqlConnector connecto
 
   /**
    * Reads the whole log unless {@code start} is a position in it. A restarted server appends to no
-   * earlier file.
+   * earlier file. Returns the coverage from {@code start} on.
    */
   LogCoverage readRows(String node, BinlogCursor.@Nullable LogEnd start, Supplier<RowSink> sinks)
       throws IOException {
     Listing listing = listFiles(node);
     List<BinlogFileReader> readers = new ArrayList<>();
+    boolean hasStart = false;
     for (BinlogCursor.LogEnd file : listing.files()) {
       long startOffset = BinlogFileReader.FIRST_EVENT_OFFSET;
       if (start != null
           && start.logIdentity().equals(file.logIdentity())
           && start.fileName().equals(file.fileName())) {
         readers.clear();
+        hasStart = true;
         startOffset = start.offset();
       }
       readers.add(new BinlogFileReader(context, file.fileName(), startOffset, file.offset()));
@@ -93,7 +95,7 @@ record BinlogReader(AdapterContext context, Flavor flavor, SqlConnector connecto
           }
         });
     return !listing.partial()
-            && readers.get(0).isFirstFile()
+            && (hasStart || readers.get(0).isFirstFile())
             && readers.stream().noneMatch(BinlogFileReader::isTorn)
         ? LogCoverage.COMPLETE
         : LogCoverage.PURGED;

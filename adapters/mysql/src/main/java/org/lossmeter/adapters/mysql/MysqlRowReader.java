@@ -116,10 +116,11 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
         createIndex()
             .readRemainingRows(
                 node, start.rows(), BinlogCursor.parseText(nextCursor).rows(), stateSinks);
-    if (skipped.isPresent()) {
-      createLogReader().readRows(node, start.logEnds().get(node), logSinks);
-    }
-    return skipped;
+    return skipped.isPresent()
+            && createLogReader().readRows(node, start.logEnds().get(node), logSinks)
+                == LogCoverage.COMPLETE
+        ? skipped.map(SkippedRows::markLogComplete)
+        : skipped;
   }
 
   @Override

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     after that read's marker
  * @param olderRowCount how many rows the node had of those up to the marker of {@code since} that
  *     were verified; null without {@code since}
+ * @param logComplete whether the log that was read had to hold the rows of all the writes that this
+ *     read covers; null for the final read, and in a recording of version 0.4.0
  */
 public record ReadObservation(
     String node,
@@ -20,9 +22,21 @@ public record ReadObservation(
     long endMillis,
     @Nullable String name,
     @Nullable String since,
-    @Nullable Long olderRowCount) {
+    @Nullable Long olderRowCount,
+    @Nullable Boolean logComplete) {
   public ReadObservation {
     Objects.requireNonNull(node, "node");
+  }
+
+  /** Creates the observation of a read that says nothing about its log. */
+  public ReadObservation(
+      String node,
+      long startMillis,
+      long endMillis,
+      @Nullable String name,
+      @Nullable String since,
+      @Nullable Long olderRowCount) {
+    this(node, startMillis, endMillis, name, since, olderRowCount, null);
   }
 
   /** Creates the observation of the final read. */

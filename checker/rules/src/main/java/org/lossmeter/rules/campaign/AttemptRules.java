@@ -33,9 +33,7 @@ public final class AttemptRules {
     boolean faultBegan =
         (invalidity == null ? observed == null : !invalidity.beforeFault())
             || (observed != null && observed.hasFaultBegun());
-    boolean stoppedByHarness =
-        (invalidity != null && invalidity.cause() != null)
-            || result.reasons().contains(Reason.LEDGER_MAJORITY_LOST);
+    boolean stoppedByHarness = wasStoppedByHarness(result);
     int plannedCount = trial.countPlannedRounds();
     RoundTally rounds =
         result.verdict() == Verdict.INVALID
@@ -44,6 +42,12 @@ public final class AttemptRules {
                 plannedCount, result.rounds(), round -> SampleRules.classifyRound(result, round));
     return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate)
         .withFinishedPart(findFinishedPart(result));
+  }
+
+  public static boolean wasStoppedByHarness(TrialResult result) {
+    Invalidity invalidity = Objects.requireNonNull(result.trial()).invalidity();
+    return (invalidity != null && invalidity.cause() != null)
+        || result.reasons().contains(Reason.LEDGER_MAJORITY_LOST);
   }
 
   /** A valid attempt also has one if an interruption or a failed machine ended its rounds. */

@@ -2,16 +2,13 @@ package org.lossmeter.rules.campaign;
 
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Lists;
-import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
@@ -20,7 +17,6 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
-import org.lossmeter.result.TrialResult.ClientCounts;
 import org.lossmeter.result.TrialResult.Round;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -119,20 +115,21 @@ public final class SampleRules {
         ? classifyRound(round)
         : Evidence.of(round)
             .classifyRound(
-                hasReplacedEveryUncoveredClient(result), wasDisturbedByMachine(result, round));
+                result.workerFailureRounds().contains(round.number()),
+                wasDisturbedByMachine(result, round));
   }
 
   /** Classifies a round of a running or invalid attempt, which is never clean. */
   private static RoundClass classifyRound(
-      RoundFindings round, boolean harnessFailed, boolean machineFailed) {
+      RoundFindings round, boolean workerFailed, boolean machineFailed) {
     return round.lossBounds().lower() > 0
         ? RoundClass.LOSS
         : new Evidence(round.reasons(), round.lossBounds(), round.uncoveredAbsent())
-            .classifyRound(harnessFailed, machineFailed);
+            .classifyRound(workerFailed, machineFailed);
   }
 
   public static boolean mayHaveLostWrites(RoundFindings round) {
-    return classifyRound(round, /* harnessFailed= */ false, /* machineFailed= */ false)
+    return classifyRound(round, /* workerFailed= */ false, /* machineFailed= */ false)
         != RoundClass.EXCLUDED;
   }
 
@@ -140,7 +137,7 @@ public final class SampleRules {
    * Returns whether the round of a running attempt is unresolved even if the harness has failed.
    */
   public static boolean staysUnresolved(RoundFindings round, boolean machineFailed) {
-    return classifyRound(round, /* harnessFailed= */ true, machineFailed) == RoundClass.UNRESOLVED;
+    return classifyRound(round, /* workerFailed= */ true, machineFailed) == RoundClass.UNRESOLVED;
   }
 
   static boolean hasUnplannedLoss(RoundFindings round) {
@@ -165,7 +162,7 @@ public final class SampleRules {
                 round ->
                     classifyRound(
                         round,
-                        harnessFailed,
+                        result.workerFailureRounds().contains(round.number()),
                         invalidity != null && invalidity.hasDisturbedRound(round.number())))
             .toList();
     if (classes.isEmpty() && keptNumbers.isEmpty() && result.roundLoss() != null) {
@@ -218,20 +215,5 @@ public final class SampleRules {
 
   private static boolean isRecovery(Round round) {
     return round.oldPrimary() != null && round.oldPrimary().equals(round.newPrimary());
-  }
-
-  /**
-   * The ledger shows a worker's death: each of its clients has a replacement, whose ID is higher by
-   * a multiple of {@code load.clients}.
-   */
-  private static boolean hasReplacedEveryUncoveredClient(TrialResult result) {
-    int slotCount = ClientSlots.of(Objects.requireNonNull(result.trial()).settings()).countSlots();
-    Map<Integer, Integer> latestIdBySlot = new HashMap<>();
-    for (ClientCounts client : result.clients()) {
-      latestIdBySlot.merge(client.clientId() % slotCount, client.clientId(), Math::max);
-    }
-    return result.clients().stream()
-        .filter(client -> client.counts().uncoveredAbsent() > 0)
-        .noneMatch(client -> latestIdBySlot.containsValue(client.clientId()));
   }
 }

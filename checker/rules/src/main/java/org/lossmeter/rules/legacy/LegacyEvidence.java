@@ -1,12 +1,19 @@
 package org.lossmeter.rules.legacy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.lossmeter.recording.ClientSlots;
+import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.ServerSummary;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.result.TrialResult.ClientCounts;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.campaign.AttemptRules;
 
 /** Extracts what a campaign takes from an attempt of formats 1 to 7, besides its result. */
@@ -17,7 +24,7 @@ final class LegacyEvidence {
   static AttemptEvidence assessAttempt(
       TrialResult result, LegacyTrial trial, JsonNode observations) {
     // Without observations, the rules take only the rounds' conclusions and the invalidity.
-    AttemptEvidence evidence = AttemptRules.assessAttempt(result, null);
+    AttemptEvidence evidence = AttemptRules.assessAttempt(addWorkerFailures(result), null);
     boolean hasInvalidity = Objects.requireNonNull(result.trial()).invalidity() != null;
     boolean hasInjection =
         trial.getHistory().rounds().stream().anyMatch(round -> round.findFaultMillis().isPresent());
@@ -39,6 +46,29 @@ final class LegacyEvidence {
                 + (loadAtFault.isMissingNode() ? load : loadAtFault).path("skipped").asLong())
         .withServers(servers.isEmpty() ? null : ServerSummary.of(servers))
         .withServersChanged(!servers.containsAll(parseServers(observations.path("final_servers"))));
+  }
+
+  /**
+   * These formats are not judged again, so the client IDs decide for the whole attempt: each client
+   * with an absent uncovered write must have a successor. An invalid attempt lists no clients.
+   */
+  private static TrialResult addWorkerFailures(TrialResult result) {
+    TrialRecord trial = Objects.requireNonNull(result.trial());
+    int slotCount = ClientSlots.of(trial.settings()).countSlots();
+    Map<Integer, Integer> latestIdBySlot = new HashMap<>();
+    for (ClientCounts client : result.clients()) {
+      latestIdBySlot.merge(client.clientId() % slotCount, client.clientId(), Math::max);
+    }
+    boolean workerFailed =
+        result.verdict() == Verdict.INVALID
+            ? AttemptRules.wasStoppedByHarness(result)
+            : result.clients().stream()
+                .filter(client -> client.counts().uncoveredAbsent() > 0)
+                .noneMatch(client -> latestIdBySlot.containsValue(client.clientId()));
+    return result.withWorkerFailureRounds(
+        IntStream.rangeClosed(1, workerFailed ? trial.countPlannedRounds() + 1 : 0)
+            .boxed()
+            .toList());
   }
 
   private static List<ServerObservation> parseServers(JsonNode servers) {

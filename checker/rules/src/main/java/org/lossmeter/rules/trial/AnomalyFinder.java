@@ -1,5 +1,6 @@
 package org.lossmeter.rules.trial;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +32,10 @@ public final class AnomalyFinder {
     IdentitySet anyState = recording.unionRows(rows -> rows.state().valid());
     IdentitySet anyRow = anyState.union(recording.unionRows(rows -> rows.log().valid()));
     identities.put(Kind.LOG_ONLY, findLogOnly(recording, classes));
-    // An application's writes are not read from the log, and it may store one twice.
-    ClientSlots slots = ClientSlots.of(recording.trial().settings());
-    unlogged = UnloggedRows.findRows(rounds, slots.selectProbeWrites(recording.state().valid()));
+    unlogged = UnloggedRows.findRows(rounds);
     identities.put(Kind.STATE_ONLY, unlogged.stateOnly());
+    // An application may store a write twice.
+    ClientSlots slots = ClientSlots.of(recording.trial().settings());
     identities.put(
         Kind.DUPLICATE, slots.selectProbeWrites(recording.unionRows(ReadRows::findDuplicates)));
     identities.put(Kind.UNEXPECTED, anyRow.subtract(recording.outcomes().getIssued()));
@@ -85,8 +86,22 @@ public final class AnomalyFinder {
         switch (kind) {
           case DISAPPEARED -> rounds.disappearances.rowsByRound;
           case LOG_ONLY, REAPPEARED -> rounds.splitByRound(rows);
+          case UNEXPECTED -> splitByReadingRound(rows);
           default -> rounds.splitBySendingRound(rows);
         });
+  }
+
+  /** A row beyond the cut of a read that returned it counts in that read's round. */
+  private List<IdentitySet> splitByReadingRound(IdentitySet rows) {
+    List<IdentitySet> sent = rounds.splitBySendingRound(rows);
+    List<IdentitySet> parts = new ArrayList<>(sent);
+    for (Rounds.Read read : rounds.reads) {
+      IdentitySet early =
+          IdentitySet.unionAll(sent.subList(read.round(), sent.size()))
+              .intersect(read.rows().state().valid().union(read.rows().log().valid()));
+      parts.set(read.round() - 1, parts.get(read.round() - 1).union(early));
+    }
+    return parts;
   }
 
   private static long[] countRows(List<IdentitySet> parts) {

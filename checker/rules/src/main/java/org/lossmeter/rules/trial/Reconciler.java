@@ -36,10 +36,17 @@ public final class Reconciler {
           invalidity.afterFinalRead()
               ? recording.withTrial(recording.trial().withInvalidity(null))
               : recording;
-      return addKeptRounds(
-          TrialResult.createInvalid(invalidity, recording.trial(), listRoundFindings(judged)),
-          recording,
-          invalidity);
+      Rounds rounds = new Rounds(judged);
+      Classification classes = new Classification(rounds);
+      TrialResult result =
+          TrialResult.createInvalid(
+                  invalidity,
+                  recording.trial(),
+                  listRoundFindings(rounds, classes, /* olderAckCount= */ 0))
+              .withWorkerFailureRounds(WorkerFailures.listExplainedRounds(rounds, classes));
+      return KeptRounds.mayKeepRounds(recording.trial(), invalidity)
+          ? addKeptRounds(result, rounds, classes, invalidity)
+          : result;
     }
     Rounds rounds = new Rounds(recording);
     Classification classes = new Classification(rounds);
@@ -63,6 +70,7 @@ public final class Reconciler {
     List<Anomaly> found = finder.anomalies;
     return TrialResult.createValid(
             recording, verdict, reasons, total, bounds, results, found, lost, clients)
+        .withWorkerFailureRounds(WorkerFailures.listExplainedRounds(rounds, classes))
         .withLogUnchecked(
             Boolean.TRUE.equals(recording.trial().logPurged())
                 ? finder.unlogged.unchecked().getCardinality()
@@ -106,15 +114,11 @@ public final class Reconciler {
   }
 
   private static TrialResult addKeptRounds(
-      TrialResult result, Recording recording, Invalidity invalidity) {
-    if (!KeptRounds.mayKeepRounds(recording.trial(), invalidity)) {
-      return result;
-    }
-    Rounds rounds = new Rounds(recording);
-    Classification classes = new Classification(rounds);
+      TrialResult result, Rounds rounds, Classification classes, Invalidity invalidity) {
     List<Round> kept =
         KeptRounds.selectRounds(
             rounds,
+            classes,
             invalidity,
             decideRounds(
                 rounds,
@@ -123,7 +127,7 @@ public final class Reconciler {
                 new UnverifiedAcks(rounds, classes, /* olderAckCount= */ 0),
                 /* withEvidence= */ true));
     return result.keepRounds(
-        recording, kept, rounds.splitByRound(classes.getIdentities(WriteClass.LOST)));
+        rounds.recording, kept, rounds.splitByRound(classes.getIdentities(WriteClass.LOST)));
   }
 
   /** These rules need no read. */

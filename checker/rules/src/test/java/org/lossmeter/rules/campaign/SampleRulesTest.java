@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.LossBounds;
@@ -149,25 +148,24 @@ class SampleRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void invalidAttemptKeepsTheFindingsOfItsRounds(boolean stoppedByHarness) {
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void invalidAttemptKeepsTheFindingsOfItsRounds(boolean stoppedByHarness, boolean workerFailed) {
     AttemptEvidence evidence =
         AttemptRules.assessAttempt(
             createInvalidResult(
-                stoppedByHarness
-                    ? InvalidityRules.COORDINATOR_EXIT
-                    : InvalidityRules.describeHarnessError(""),
-                new RoundFindings(
-                    1, true, 9, 9, 2, 0, new LossBounds(3, 5), List.of(), List.of(), List.of()),
-                createRound(2, 0, 0, Reason.ANOMALY).toFindings(true, List.of()),
-                createRound(3, 1, 1, Reason.UNCOVERED_ABSENT).toFindings(true, List.of()),
-                createRound(4, 0, 0).toFindings(true, List.of())),
+                    stoppedByHarness
+                        ? InvalidityRules.COORDINATOR_EXIT
+                        : InvalidityRules.describeHarnessError(""),
+                    new RoundFindings(
+                        1, true, 9, 9, 2, 0, new LossBounds(3, 5), List.of(), List.of(), List.of()),
+                    createRound(2, 0, 0, Reason.ANOMALY).toFindings(true, List.of()),
+                    createRound(3, 1, 1, Reason.UNCOVERED_ABSENT).toFindings(true, List.of()),
+                    createRound(4, 0, 0).toFindings(true, List.of()))
+                .withWorkerFailureRounds(List.of(workerFailed ? 3 : 4)),
             null);
 
     assertThat(evidence.rounds())
-        .isEqualTo(
-            new RoundTally(
-                3, 1, 1, 0, 0, 0, 2, stoppedByHarness ? 1 : 2, stoppedByHarness ? 1 : 0));
+        .isEqualTo(new RoundTally(3, 1, 1, 0, 0, 0, 2, workerFailed ? 1 : 2, workerFailed ? 1 : 0));
     assertThat(evidence.roundLogOnlyAcks()).isEqualTo(2);
   }
 

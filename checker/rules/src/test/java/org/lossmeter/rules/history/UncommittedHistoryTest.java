@@ -15,6 +15,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Markers;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.campaign.AttemptRules;
@@ -47,8 +48,9 @@ class UncommittedHistoryTest {
 
   /** The segment has the application's only write as unanswered, and the read lacks it. */
   @ParameterizedTest
-  @CsvSource({"message, 0", "retraction, 1"})
-  void lateAckOfTheApplicationWidensTheBoundsOfAKeptRound(String detail, long expectedUpperBound) {
+  @CsvSource({"message, 0, 0", "retraction, 1, 1"})
+  void roundThatALateAckCanChangeIsNeverKeptAsClean(
+      String detail, long expectedUpperBound, int expectedKeptCount) {
     HistorySegment segment =
         new SyntheticHistory(
                 Map.of(
@@ -67,9 +69,10 @@ class UncommittedHistoryTest {
 
     TrialResult result = Reconciler.reconcile(createRecording(LOST_AGENT, List.of(problem)));
 
-    assertThat(result.keptRounds())
-        .extracting(TrialResult.Round::lossBounds)
+    assertThat(result.roundFindings())
+        .extracting(RoundFindings::lossBounds)
         .containsExactly(new LossBounds(0, expectedUpperBound));
+    assertThat(result.keptRounds()).hasSize(expectedKeptCount);
   }
 
   /** Acks that started 3 s before the collection would cover every outage of the kept rounds. */

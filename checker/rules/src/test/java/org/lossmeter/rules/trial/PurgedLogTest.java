@@ -13,6 +13,7 @@ import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.ReadRows;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RowScan;
+import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.result.Anomaly;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
@@ -59,6 +60,72 @@ class PurgedLogTest {
     assertThat(result.logUnchecked()).isEqualTo(expectedUncheckedCount);
     assertThat(result.rounds().get(1).verdict())
         .isEqualTo(expectedStateOnlyCount > 0 ? Verdict.INCONCLUSIVE : Verdict.ZERO_LOSS);
+  }
+
+  /** The event {@code complete_read} is missing, as after the loss of the controller's machine. */
+  @ParameterizedTest
+  @CsvSource({"true,INCONCLUSIVE", "false,ZERO_LOSS"})
+  void readStatesWhetherItsLogWasComplete(boolean logComplete, Verdict expected) {
+    addRoundWithUnloggedRows(logComplete);
+
+    assertThat(finishTrial(/* roundLogsComplete= */ true).rounds().get(1).verdict())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,INCONCLUSIVE", "false,ZERO_LOSS"})
+  void keptRoundComparesItsStateWithItsLog(boolean logComplete, Verdict expected) {
+    addRoundWithUnloggedRows(logComplete);
+    builder.invalidity = InvalidityRules.describeLostAgents("").withMajorityConfirmed(true);
+    Recording recording = builder.build(ReadRows.empty());
+
+    TrialResult result =
+        Reconciler.reconcile(recording.withTrial(recording.trial().withLogReadable(false)));
+
+    assertThat(result.keptRounds())
+        .extracting(TrialResult.Round::verdict)
+        .containsExactly(Verdict.ZERO_LOSS, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,INCONCLUSIVE,0", "2,ZERO_LOSS,20"})
+  void lastRoundMustBeInALogThatBeginsTwoRoundsEarlier(
+      int firstRetainedRound, Verdict expected, long expectedUncheckedCount) {
+    IdentitySet purged =
+        firstRetainedRound == 1
+            ? new IdentitySet()
+            : builder.outcomes.getIssued().union(new IdentitySet());
+    builder.addCleanRounds(1);
+    IdentitySet unlogged = builder.injectFault();
+    Recording recording =
+        builder.build(
+            new ReadRows(builder.createRows().state(), builder.createRows(purged, unlogged).log()));
+
+    TrialResult result =
+        Reconciler.reconcile(
+            recording.withTrial(recording.trial().markLogPurged().withRoundLogsComplete(true)));
+
+    assertThat(result.rounds().get(2).verdict()).isEqualTo(expected);
+    assertThat(result.logUnchecked()).isEqualTo(expectedUncheckedCount);
+  }
+
+  private void addRoundWithUnloggedRows(boolean logComplete) {
+    IdentitySet unlogged = builder.injectFault();
+    builder.finishRound(
+        new ReadRows(builder.createRows().state(), builder.createRows(unlogged).log()), true);
+    builder.changeLastRound(
+        round -> {
+          ReadObservation read = round.read();
+          return round.withRead(
+              new ReadObservation(
+                  read.node(),
+                  read.startMillis(),
+                  read.endMillis(),
+                  read.name(),
+                  read.since(),
+                  read.olderRowCount(),
+                  logComplete));
+        });
   }
 
   private TrialResult finishTrial(boolean roundLogsComplete) {

@@ -316,6 +316,16 @@ public final class WorkerGroup {
         load.computeOutcomeTimeout().plus(DRAIN_TIMEOUT));
   }
 
+  /** Returns the committed prefix of every worker's stream, or none unless all workers reply. */
+  public CompletableFuture<List<Checkpoint>> listCommittedPrefixes() {
+    return timers
+        .collectReplies(
+            workers.keySet(), STATUS_TIMEOUT, name -> getWorker(name).getCommittedPrefix())
+        .thenApply(
+            replies ->
+                replies.size() == workers.size() ? List.copyOf(replies.values()) : List.of());
+  }
+
   /**
    * Lets every reachable worker drain and commit, and returns the counters of a load that was due
    * until {@code endMillis}.

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.load.CommittedWrites;
@@ -17,14 +18,19 @@ import org.lossmeter.rules.trial.Cuts;
 /** Loads the committed outcomes and rows that belong to reads under load. */
 record LedgerEvidence(RecordingPort recording, int slotCount) {
   /**
-   * Applies {@code computation} to the writes up to the checkpoints of the last of {@code reads},
-   * and to the rows of each of them.
+   * Applies {@code computation} to the writes up to the checkpoints and reservations of {@code
+   * reads}, and to the rows of each of them.
    */
   <T> CompletableFuture<T> computeFromReads(
       List<RoundRead> reads, BiFunction<CommittedWrites, List<ReadRows>, T> computation) {
     List<ReadRows> rows = new ArrayList<>();
     return recording
-        .replayCommitted(reads.get(reads.size() - 1).checkpoints())
+        .replayCommitted(
+            reads.stream()
+                .flatMap(
+                    read ->
+                        Stream.concat(read.checkpoints().stream(), read.reservations().stream()))
+                .toList())
         .thenCombine(
             Futures.runInOrder(
                 reads, read -> recording.loadRows(read.rows()).thenAccept(rows::add)),

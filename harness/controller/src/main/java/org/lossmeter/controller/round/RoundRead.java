@@ -11,9 +11,14 @@ import org.lossmeter.recording.observation.ReadObservation;
  * A read under load, whose rows are committed in the ledger.
  *
  * @param checkpoints the workers' stream positions up to which its writes have their outcomes
+ * @param reservations the positions up to which each write that it can have returned is reserved;
+ *     empty if a worker did not report its own
  */
 public record RoundRead(
-    ReadObservation observation, StoredRows rows, List<Checkpoint> checkpoints) {
+    ReadObservation observation,
+    StoredRows rows,
+    List<Checkpoint> checkpoints,
+    List<Checkpoint> reservations) {
   @JsonIgnore
   public String getName() {
     return Objects.requireNonNull(observation.name());

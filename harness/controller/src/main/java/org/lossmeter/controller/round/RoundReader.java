@@ -75,8 +75,10 @@ final class RoundReader {
       @Nullable String since,
       @Nullable Long olderRowCount,
       boolean complete,
+      boolean logComplete,
       StoredRows rows,
       List<Checkpoint> checkpoints,
+      List<Checkpoint> reservations,
       String nextCursor) {
     RoundRead createRead(ReadObservation interval) {
       return new RoundRead(
@@ -86,9 +88,11 @@ final class RoundReader {
               interval.endMillis(),
               name,
               since,
-              olderRowCount),
+              olderRowCount,
+              logComplete),
           rows,
-          checkpoints);
+          checkpoints,
+          reservations);
     }
   }
 
@@ -192,9 +196,11 @@ final class RoundReader {
       List<Checkpoint> checkpoints,
       String nextCursor) {
     long skippedCount = read.skippedRowCount();
+    CompletableFuture<List<Checkpoint>> reservations = context.workers().listCommittedPrefixes();
     return recording
         .runComputation(() -> verified.omitOlderRows(read.rows(), skippedCount))
         .thenCompose(recording::storeRows)
+        .thenCombine(reservations, (stored, unused) -> stored)
         .thenCombine(
             recording.runComputation(() -> verified.countOlderRows(read.rows(), skippedCount)),
             (stored, olderRowCount) ->
@@ -203,8 +209,10 @@ final class RoundReader {
                     since,
                     since == null ? null : olderRowCount,
                     skippedCount == 0,
+                    read.logComplete(),
                     stored,
                     checkpoints,
+                    reservations.join(),
                     nextCursor));
   }
 

@@ -113,7 +113,10 @@ record SegmentBuilder(
         .toList();
   }
 
-  /** A write after the last cut may have no outcome yet, so it and its row are omitted. */
+  /**
+   * A write after the last cut may have no outcome yet, so it and its row are omitted. A row that
+   * no client can have sent stays.
+   */
   private Recording addWrites(
       Recording observed, Input input, CommittedWrites writes, List<ReadRows> rows) {
     List<RoundRead> reads = input.report().reads();
@@ -124,7 +127,10 @@ record SegmentBuilder(
             : cut.subtract(evidence.findCut(writes, input.previousRead()));
     Map<String, ReadRows> rowsByRead = new HashMap<>();
     for (int index = 0; index < reads.size(); index++) {
-      ReadRows selected = rows.get(index).selectRows(cut);
+      ReadRows selected =
+          rows.get(index)
+              .selectRows(
+                  cut.union(findUnreservedRows(reads.get(index), rows.get(index), cut, writes)));
       rowsByRead.put(reads.get(index).getName(), selected);
       selection =
           IdentitySet.unionAll(
@@ -134,6 +140,15 @@ record SegmentBuilder(
     return observed
         .withOutcomes(writes.selectOutcomes(selection).selectWrites(selection))
         .withReads(rowsByRead);
+  }
+
+  private static IdentitySet findUnreservedRows(
+      RoundRead read, ReadRows rows, IdentitySet cut, CommittedWrites writes) {
+    if (read.reservations().isEmpty()) {
+      return new IdentitySet();
+    }
+    IdentitySet later = rows.state().valid().union(rows.log().valid()).subtract(cut);
+    return later.subtract(writes.selectOutcomes(later).getIssued());
   }
 
   private static Markers selectMarkers(int number, RoundReport report, CommittedWrites writes) {

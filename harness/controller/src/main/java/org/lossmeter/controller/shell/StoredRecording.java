@@ -119,7 +119,11 @@ final class StoredRecording implements RecordingPort {
         .apply(selectReadAgent(request.node()))
         .readNewRows(plan.attemptId(), request.node(), request.cursor(), request.nextCursor())
         .thenApply(
-            rows -> new NewRows(new ReadRows(rows.state(), rows.log()), rows.skippedRowCount()));
+            rows ->
+                new NewRows(
+                    new ReadRows(rows.state(), rows.log()),
+                    rows.skippedRowCount(),
+                    rows.hasCompleteLog()));
   }
 
   @Override

@@ -129,6 +129,7 @@ public final class ApplicationLoad {
   /** Lets a checkpoint or the end of the load wait only for the writes without an answer. */
   public void releaseAnswers() {
     clients.forEach(client -> client.writes().releaseAnswers());
+    problems.resetIntervals();
   }
 
   public boolean isDrained() {

@@ -30,6 +30,11 @@ final class ProblemLog {
     this.events = events;
   }
 
+  /** Makes the next problem of each kind an event, so that each round has its own. */
+  void resetIntervals() {
+    nextMicrosByKind.clear();
+  }
+
   /** Only the worker's log gets {@code detail}, because the program's output may hold a secret. */
   void reportProblem(Kind kind, String description, String detail, long nowMicros) {
     if (nowMicros >= nextMicrosByKind.getOrDefault(kind, Long.MIN_VALUE)) {
@@ -39,9 +44,12 @@ final class ProblemLog {
       events.recordEvent(
           EventKinds.APPLICATION_PROBLEM,
           "",
-          kind == Kind.RETRACTION
-              ? Map.of("message", message, EventKinds.RETRACTION, "true")
-              : Map.of("message", message),
+          switch (kind) {
+            case RETRACTION -> Map.of("message", message, EventKinds.RETRACTION, "true");
+            case MALFORMED_LINE, UNKNOWN_ADDRESS ->
+                Map.of("message", message, EventKinds.OUTCOMES_UNAFFECTED, "true");
+            case EXIT, TIMEOUT, UNEXPECTED_ANSWER -> Map.of("message", message);
+          },
           nowMicros);
     }
   }

@@ -66,6 +66,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private long loadStartMicros;
   private long elapsedMicros;
   private long lastMaintenanceMicros = -MAINTENANCE_INTERVAL_MICROS;
+  private long committedEntryCount;
   private boolean released;
   private @Nullable IllegalStateException sendFailure;
 
@@ -293,6 +294,11 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   }
 
   @Override
+  public CompletableFuture<Checkpoint> getCommittedPrefix() {
+    return CompletableFuture.completedFuture(new Checkpoint(streamName, committedEntryCount));
+  }
+
+  @Override
   public CompletableFuture<WorkerStatus> stopLoad() {
     sendDueWrites(readClockMicros());
     state = WorkerStatus.State.STOPPED;
@@ -306,6 +312,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
 
   @Override
   public void onCommit(long committedEntryCount) {
+    this.committedEntryCount = committedEntryCount;
     recorder.handleCommit(committedEntryCount, readClockMicros());
   }
 

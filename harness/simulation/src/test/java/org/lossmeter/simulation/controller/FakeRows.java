@@ -23,6 +23,12 @@ final class FakeRows implements CommittedWrites {
   /** The writes that the primary lacks. */
   IdentitySet absent = new IdentitySet();
 
+  /** The rows that every read also returns. */
+  final IdentitySet extraRows = new IdentitySet();
+
+  /** The writes of other clients that are reserved and have no outcome. */
+  final IdentitySet reserved = new IdentitySet();
+
   /** How many of the first writes {@code database-1} acknowledged. */
   int firstNodeAckCount;
 
@@ -55,8 +61,9 @@ final class FakeRows implements CommittedWrites {
             ? stored
             : stored.intersect(createRange(lastSequence - WRITES_PER_READ + 1, lastSequence));
     return new NewRows(
-        new ReadRows(RowScan.of(returned), RowScan.empty()),
-        stored.getCardinality() - returned.getCardinality());
+        new ReadRows(RowScan.of(returned.union(extraRows)), RowScan.empty()),
+        stored.getCardinality() - returned.getCardinality(),
+        /* logComplete= */ false);
   }
 
   @Override
@@ -108,6 +115,16 @@ final class FakeRows implements CommittedWrites {
             range ->
                 outcomes.assignOrigins(
                     Map.of(new AckOrigin(range.node(), "unobserved", ""), unobserved)));
+    reserved
+        .streamRanges()
+        .forEach(
+            range ->
+                outcomes.add(
+                    range.clientId(),
+                    range.firstSequence(),
+                    range.lastSequence(),
+                    Outcome.UNCOVERED,
+                    ""));
     return outcomes.selectWrites(selection);
   }
 

@@ -186,6 +186,12 @@ final class FakeWorker implements WorkerApi {
     return markBefore(name).thenApply(status -> new Checkpoint("worker-1.1", status.sent()));
   }
 
+  /** The simulated ledger replays all that it has committed. */
+  @Override
+  public CompletableFuture<Checkpoint> getCommittedPrefix() {
+    return CompletableFuture.completedFuture(new Checkpoint("worker-1.1", 0));
+  }
+
   @Override
   public CompletableFuture<WorkerStatus> stopLoad() {
     state = WorkerStatus.State.STOPPED;

@@ -116,21 +116,35 @@ final class FindingsChecker {
             .withLogReadable(false)
             .withObservations(null)
             .withInvalidity(InvalidityRules.describeLostAgents("").withMajorityConfirmed(true));
+    List<RoundFindings> withoutFinalRead =
+        Reconciler.listRoundFindings(RunningEvidence.selectEvidence(recording));
     for (TrialResult.Round kept :
         Reconciler.reconcile(UncommittedHistory.createRecording(aborted, List.of(), unsealed))
             .keptRounds()) {
       if (kept.number() < result.rounds().size()) {
-        checkKeptRound(kept, result.rounds().get(kept.number() - 1), movedWrites);
+        checkKeptRound(
+            kept,
+            result.rounds().get(kept.number() - 1),
+            withoutFinalRead.get(kept.number() - 1).reasons().contains(Reason.ANOMALY),
+            movedWrites);
       }
     }
   }
 
-  /** {@code movedWrites} allows that a later round took writes from {@code expected}. */
+  /**
+   * The kept round may lack an anomaly of {@code expected} only if no read under load showed it.
+   * {@code movedWrites} allows that a later round took writes from {@code expected}.
+   */
   private void checkKeptRound(
-      TrialResult.Round kept, TrialResult.Round expected, boolean movedWrites) {
+      TrialResult.Round kept,
+      TrialResult.Round expected,
+      boolean anomalyReadUnderLoad,
+      boolean movedWrites) {
     List<Reason> expectedReasons = new ArrayList<>(expected.reasons());
     boolean laterAnomaly =
-        !kept.reasons().contains(Reason.ANOMALY) && expectedReasons.remove(Reason.ANOMALY);
+        !anomalyReadUnderLoad
+            && !kept.reasons().contains(Reason.ANOMALY)
+            && expectedReasons.remove(Reason.ANOMALY);
     long movedCount = kept.counts().issued() - expected.counts().issued();
     long movedAckCount = kept.counts().countAcknowledged() - expected.counts().countAcknowledged();
     boolean anomalous = expected.reasons().contains(Reason.ANOMALY);

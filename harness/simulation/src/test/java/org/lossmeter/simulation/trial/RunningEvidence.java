@@ -38,13 +38,19 @@ final class RunningEvidence {
             .filter(Objects::nonNull)
             .flatMap(name -> Cuts.findCut(recording.indexMarkers().apply(name), slotCount).stream())
             .toList();
+    // Without its outcome, a row from after its read's cut would be unexpected.
+    IdentitySet returned =
+        IdentitySet.unionAll(
+            recording.reads().values().stream()
+                .map(rows -> rows.state().valid().union(rows.log().valid()))
+                .toList());
     return recording
         .withTrial(
             recording
                 .trial()
                 .withObservations(observed.withRounds(rounds))
                 .withInvalidity(InvalidityRules.describeFailedRead("")))
-        .withOutcomes(recording.outcomes().selectWrites(IdentitySet.unionAll(cuts)))
+        .withOutcomes(recording.outcomes().selectWrites(IdentitySet.unionAll(cuts).union(returned)))
         .withState(RowScan.empty())
         .withLog(RowScan.empty());
   }

@@ -174,7 +174,8 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     NewRows rows =
         new NewRows(
             new ReadRows(scanner.apply(stateIds), scanner.apply(node.readLogIds())),
-            stateIds.stream().filter(skippedIds::contains).count());
+            stateIds.stream().filter(skippedIds::contains).count(),
+            /* logComplete= */ true);
     return awaitDelay(environment.getSimulator().getRandom("reads").drawNanos(MAX_READ_MILLIS))
         .thenApply(unused -> rows);
   }

@@ -157,6 +157,12 @@ final class SimulatedWorker implements WorkerApi {
     return checkpoint.result();
   }
 
+  /** The simulated ledger replays all that it has committed. */
+  @Override
+  public CompletableFuture<Checkpoint> getCommittedPrefix() {
+    return CompletableFuture.completedFuture(new Checkpoint("worker-1.1", 0));
+  }
+
   @Override
   public CompletableFuture<WorkerStatus> stopLoad() {
     sendDueWrites();

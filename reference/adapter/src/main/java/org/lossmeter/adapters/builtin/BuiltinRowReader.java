@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.common.IoFutures;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Polling;
@@ -115,6 +117,20 @@ final class BuiltinRowReader implements RowReader {
     BuiltinCursor start = BuiltinCursor.parseText(cursor);
     return readFileFrom(node, StateStore.FILE_NAME, start.findStateEnd(), stateSinks).isPresent()
         && readFileFrom(node, WriteAheadLog.FILE_NAME, start.applied(), logSinks).isPresent();
+  }
+
+  /** A node refuses a cursor from which its log is not whole. */
+  @Override
+  public Optional<SkippedRows> readRound(
+      String node,
+      String cursor,
+      String nextCursor,
+      Supplier<RowSink> stateSinks,
+      Supplier<RowSink> logSinks)
+      throws IOException {
+    return RowReader.super
+        .readRound(node, cursor, nextCursor, stateSinks, logSinks)
+        .map(SkippedRows::markLogComplete);
   }
 
   /**
