@@ -43,6 +43,9 @@ public interface AgentApi {
   /** Returns what the servers of {@code settings} do under this agent's local configuration. */
   CompletableFuture<ConfigurationInspection> inspectConfiguration(TrialSettings settings);
 
+  /** Returns {@link org.lossmeter.settings.Application#hashCommand} of {@code load.application}. */
+  CompletableFuture<List<String>> hashApplicationCommand(TrialSettings settings);
+
   /** Returns why this machine cannot apply the disk faults of {@code settings}; empty if it can. */
   CompletableFuture<String> findDiskFaultRefusal(TrialSettings settings);
 

@@ -27,8 +27,7 @@ public record Application(
     String name, String directory, List<String> command, List<String> setup, String read) {
   private static final int MAX_STATEMENT_COUNT = 1_000;
   private static final Pattern QUERY = Pattern.compile("(?i)(SELECT|WITH)\\s[^;]*;?");
-  private static final Pattern SCRIPT_NAME =
-      Pattern.compile(".*\\.(py|pl|rb|php|js|mjs|sh|jar|java)");
+  private static final Pattern OUTPUT_NAME = Pattern.compile(".*\\.(log|out|err|pid|acks)");
 
   /** {@code commandReader} converts the list of the program and its arguments. */
   static Application readApplication(
@@ -71,26 +70,38 @@ public record Application(
   }
 
   /**
-   * Returns a digest of the statements, the command, and the programs and scripts that it names by
-   * their paths. It omits other files, which may be the program's output, and {@code directory}.
+   * Returns {@code command} with a digest in place of each file that it names as {@code PATH} or
+   * {@code --option=PATH}, and then the digests of the files that those refer to. Only the machine
+   * that runs the program knows them.
    */
-  public String computeDigest() {
-    List<String> arguments = new ArrayList<>();
-    for (String argument : command) {
-      File file = new File(argument.startsWith("/") ? argument : directory + "/" + argument);
-      boolean code =
-          file.isFile() && (file.canExecute() || SCRIPT_NAME.matcher(argument).matches());
-      arguments.add(code ? hashFile(file.toPath()) : argument);
+  public List<String> hashCommand() {
+    List<String> words = new ArrayList<>();
+    List<Path> files = new ArrayList<>();
+    try {
+      for (String argument : command) {
+        String path = argument.replaceFirst("^-[\\w-]+=", "");
+        File file = new File(path.startsWith("/") ? path : directory + "/" + path);
+        if (file.isFile() && (file.canExecute() || !OUTPUT_NAME.matcher(path).matches())) {
+          files.add(file.toPath());
+          words.add(
+              argument.substring(0, argument.length() - path.length())
+                  + Sha256.computeHex(file.toPath()));
+        } else {
+          words.add(argument);
+        }
+      }
+      for (Path file :
+          ProgramFiles.listReferences(command, files, Path.of(directory), unused -> false)) {
+        words.add(Sha256.computeHex(file));
+      }
+    } catch (IOException e) {
+      throw new UsageException("cannot read a file of applications." + name + ".command: " + e, e);
     }
-    return Sha256.computeHex(Json.toBytes(List.of(arguments, setup, read)));
+    return words;
   }
 
-  private String hashFile(Path file) {
-    try {
-      return Sha256.computeHex(Files.readAllBytes(file));
-    } catch (IOException e) {
-      throw new UsageException(
-          "cannot read " + file + " of applications." + name + ".command: " + e, e);
-    }
+  /** Returns the version of the statements and of a result of {@link #hashCommand}. */
+  public String computeDigest(List<String> hashedCommand) {
+    return Sha256.computeHex(Json.toBytes(List.of(hashedCommand, setup, read)));
   }
 }

@@ -21,20 +21,41 @@ import org.lossmeter.common.UsageException;
 class LocalConfigurationTest {
   @TempDir Path directory;
 
-  @Test
-  void applicationsDigestFollowsItsScriptAndNotItsOutput() throws IOException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sh, app.sh                 | app.sh
+          sh, payments               | payments
+          sh, app.sh, --file=options | options
+          sh, -c, 'exec sh app.sh'   | app.sh
+          sh, app.sh                 | pool.conf
+          sh, app.py                 | store/pool.py
+          env, python3, -m, app      | store/pool.py
+          """)
+  void applicationsDigestFollowsItsInputAndNotItsOutput(String command, String input)
+      throws IOException {
     Application application =
-        loadText("applications: {a: {command: [sh, app.sh, acks.txt], read: 'SELECT 1, 2'}}")
+        loadText(
+                "applications: {a: {command: [%s, acks.log], read: 'SELECT 1, 2'}}"
+                    .formatted(command))
             .applications()
             .get("a");
-    Files.writeString(directory.resolve("app.sh"), "true");
-    String digest = application.computeDigest();
+    Files.createDirectory(directory.resolve("store"));
+    Files.writeString(directory.resolve(input), "true");
+    Files.writeString(
+        directory.resolve("app.sh"), ". $(dirname $0)/pool.conf >>acks.txt\n# notes.ini");
+    Files.writeString(directory.resolve("app.py"), "from store.pool import connect");
+    String digest = application.computeDigest(application.hashCommand());
     application.checkProgram();
 
-    Files.writeString(directory.resolve("acks.txt"), "11 1");
-    assertThat(application.computeDigest()).isEqualTo(digest);
-    Files.writeString(directory.resolve("app.sh"), "false");
-    assertThat(application.computeDigest()).isNotEqualTo(digest);
+    for (String name : List.of("acks.log", "acks.txt", "notes.ini")) {
+      Files.writeString(directory.resolve(name), "11 1");
+    }
+    assertThat(application.computeDigest(application.hashCommand())).isEqualTo(digest);
+    Files.writeString(directory.resolve(input), "false");
+    assertThat(application.computeDigest(application.hashCommand())).isNotEqualTo(digest);
   }
 
   @Test

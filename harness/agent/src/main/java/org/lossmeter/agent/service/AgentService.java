@@ -169,6 +169,16 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<List<String>> hashApplicationCommand(TrialSettings settings) {
+    return callAsync(
+        () ->
+            LocalConfiguration.load(options.localConfigurationFile())
+                .findApplication(settings)
+                .orElseThrow()
+                .hashCommand());
+  }
+
+  @Override
   public CompletableFuture<String> findDiskFaultRefusal(TrialSettings settings) {
     return callAsync(
         () -> {

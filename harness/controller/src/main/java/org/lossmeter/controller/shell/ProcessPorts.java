@@ -64,7 +64,10 @@ public final class ProcessPorts {
                 observer,
                 manager,
                 new ElectionQuery(plan, manager, agents),
-                new ServerInspection(plan, agents, adapterContext.localConfiguration()),
+                new ServerInspection(
+                    plan,
+                    agent -> agents.apply(agent).getApi(),
+                    adapterContext.localConfiguration()),
                 new ToolSetup(plan, agents),
                 thread.getLoop())),
         agent ->

@@ -10,20 +10,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
-import org.lossmeter.control.AgentClient;
+import org.lossmeter.control.AgentApi;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.settings.Application;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.ToolDefinition;
 import org.lossmeter.settings.UserSql;
 import org.lossmeter.settings.action.ServerActions;
@@ -31,29 +34,26 @@ import org.lossmeter.settings.action.ServerActions;
 /** Adds to a server's own report what its machine says about the user's configuration. */
 final class ServerInspection {
   private final AttemptPlan plan;
-  private final Function<Endpoint, AgentClient> agents;
+  private final Function<Endpoint, AgentApi> agents;
+  private final @Nullable Application application;
 
   /**
    * The trial's settings only name the user's SQL and program, so they would pool their versions.
    */
-  private final Map<String, String> loadDigests = new TreeMap<>();
+  private final Map<String, String> loadDigests = new ConcurrentHashMap<>();
 
   private final Map<Endpoint, CompletableFuture<ConfigurationInspection>> inspections =
       new ConcurrentHashMap<>();
 
   ServerInspection(
-      AttemptPlan plan, Function<Endpoint, AgentClient> agents, LocalConfiguration local) {
+      AttemptPlan plan, Function<Endpoint, AgentApi> agents, LocalConfiguration local) {
     this.plan = plan;
     this.agents = agents;
     UserSql userSql = local.resolveSql(plan.settings());
     if (!userSql.equals(UserSql.NONE)) {
       loadDigests.put(ServerObservation.SQL_DIGEST, Sha256.computeHex(Json.toBytes(userSql)));
     }
-    local
-        .findApplication(plan.settings())
-        .ifPresent(
-            application ->
-                loadDigests.put(ServerObservation.APPLICATION_DIGEST, application.computeDigest()));
+    application = local.findApplication(plan.settings()).orElse(null);
   }
 
   /** Blocks. {@code server} must have confirmed the plan's replication. */
@@ -82,7 +82,7 @@ final class ServerInspection {
         ServerObservation.addStepChange(settings, change.setting(), change.value(), step.name());
       }
     }
-    settings.putAll(loadDigests);
+    settings.putAll(resolveLoadDigests());
     if (inspection.upgradeVersion() != null) {
       settings.put(ServerObservation.UPGRADE_VERSION, inspection.upgradeVersion());
     }
@@ -108,13 +108,25 @@ final class ServerInspection {
         .withConfiguration(configuration);
   }
 
+  /** Blocks at its first call. */
+  Map<String, String> resolveLoadDigests() {
+    if (application != null && !loadDigests.containsKey(ServerObservation.APPLICATION_DIGEST)) {
+      // The first worker runs the program, from the files of its own machine.
+      AgentApi agent = agents.apply(plan.getProcess(Role.WORKER.formatName(1)).agent());
+      loadDigests.putIfAbsent(
+          ServerObservation.APPLICATION_DIGEST,
+          application.computeDigest(agent.hashApplicationCommand(plan.settings()).join()));
+    }
+    return loadDigests;
+  }
+
   /** A successful reply is kept, because a file that is edited later does not change the server. */
   private CompletableFuture<ConfigurationInspection> requestInspection(Endpoint agent) {
     return inspections.compute(
         agent,
         (unused, reply) ->
             reply == null || reply.isCompletedExceptionally()
-                ? agents.apply(agent).getApi().inspectConfiguration(plan.settings())
+                ? agents.apply(agent).inspectConfiguration(plan.settings())
                 : reply);
   }
 
