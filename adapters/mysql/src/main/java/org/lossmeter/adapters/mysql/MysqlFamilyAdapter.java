@@ -237,9 +237,14 @@ abstract class MysqlFamilyAdapter
   @Override
   public void readApplicationRows(AdapterContext context, String node, RowConsumer rows)
       throws IOException {
-    ApplicationSql.find(context)
-        .orElseThrow()
-        .readIdentities(MysqlConnector.forReads(context), node, rows);
+    ApplicationSql application = ApplicationSql.find(context).orElseThrow();
+    MysqlConnector connector = MysqlConnector.forReads(context);
+    if (context.plan().settings().database().cluster() == null) {
+      UserTableCopier.readApplicationRows(application, connector, node, rows);
+    } else {
+      // The tables of an existing cluster are not the trial's to lock.
+      application.readIdentities(connector, node, rows);
+    }
   }
 
   @Override

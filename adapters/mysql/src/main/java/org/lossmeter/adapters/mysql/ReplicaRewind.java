@@ -154,7 +154,7 @@ final class ReplicaRewind implements AutoCloseable {
     LoadSettings load = request.node().plan().settings().load();
     ApplicationRows rows =
         new ApplicationRows(new ClientSlots(load.clients(), load.applicationClients()));
-    sql.readIdentities(index.connector(), server, rows::addRow);
+    UserTableCopier.readApplicationRows(sql, index.connector(), server, rows::addRow);
     return rows.finishWith(RowScan.empty()).valid();
   }
 

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapters.sql.AccountTable;
+import org.lossmeter.adapters.sql.ApplicationSql;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
@@ -56,19 +58,11 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       lock.executeStatement(SESSION_SQL);
       source.executeStatement(SESSION_SQL);
       destination.executeStatement(SESSION_SQL);
-      List<Table> lockedTables = listTables(source, "NOT (" + HAS_SNAPSHOTS + ")");
-      List<Table> snapshotTables = listTables(source, HAS_SNAPSHOTS);
+      List<Table> lockedTables = listTables(source, attemptId, "NOT (" + HAS_SNAPSHOTS + ")");
+      List<Table> snapshotTables = listTables(source, attemptId, HAS_SNAPSHOTS);
       List<Table> tables = Stream.concat(lockedTables.stream(), snapshotTables.stream()).toList();
 
-      // The lock waits for each transaction that changed one of the tables, and holds back new
-      // ones.
-      if (!tables.isEmpty()) {
-        lock.executeStatement("SET SESSION lock_wait_timeout = " + LOCK_TIMEOUT_SECONDS);
-        lock.executeStatement(
-            tables.stream()
-                .map(table -> table.quoteName() + " READ")
-                .collect(Collectors.joining(", ", "LOCK TABLES ", "")));
-      }
+      lockTables(lock, tables);
       source.executeStatement("START TRANSACTION WITH CONSISTENT SNAPSHOT");
       String gtids = gtidQuery.runQuery(lock);
       for (Table table : lockedTables) {
@@ -88,8 +82,51 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
     }
   }
 
+  /**
+   * Runs the application's {@code read} on {@code server}. An engine with table locks prefers
+   * writers, which would starve the query, so they are held back meanwhile.
+   */
+  static void readApplicationRows(
+      ApplicationSql application,
+      SqlConnector connector,
+      String server,
+      ApplicationSupport.RowConsumer rows)
+      throws IOException {
+    try (Connection connection = connector.openConnection(server, TIMEOUT)) {
+      SqlSession lock = new SqlSession(connection);
+      try {
+        lockTables(lock, listTables(lock, application.attemptId(), "engine <> 'InnoDB'"));
+      } catch (SQLException e) {
+        // A commit that waits for a replica keeps its lock, and the query may not need that table.
+        if (e.getErrorCode() != MysqlErrors.LOCK_WAIT_TIMEOUT) {
+          throw e;
+        }
+      }
+      application.readIdentities(connector, server, rows);
+    } catch (SQLException e) {
+      throw new IOException(
+          "locking the application's tables on %s failed: %s".formatted(server, e.getMessage()), e);
+    }
+  }
+
+  /**
+   * Waits for each transaction that changed one of {@code tables}, and holds back new ones. Those
+   * would overtake a waiting LOCK TABLES ... READ for as long as they overlap.
+   */
+  private static void lockTables(SqlSession session, List<Table> tables) throws SQLException {
+    if (!tables.isEmpty()) {
+      session.executeStatement("SET SESSION lock_wait_timeout = " + LOCK_TIMEOUT_SECONDS);
+      runText(
+          session,
+          tables.stream()
+              .map(Table::quoteName)
+              .collect(Collectors.joining(", ", "FLUSH TABLES ", " WITH READ LOCK")));
+    }
+  }
+
   /** Sequences come first, because a column's default can name one. */
-  private List<Table> listTables(SqlSession source, String condition) throws SQLException {
+  private static List<Table> listTables(SqlSession source, String attemptId, String condition)
+      throws SQLException {
     List<Table> tables = new ArrayList<>();
     for (SqlRow row :
         source.queryRows(

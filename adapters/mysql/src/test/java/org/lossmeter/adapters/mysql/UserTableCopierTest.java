@@ -12,6 +12,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSession;
@@ -29,6 +33,7 @@ import org.lossmeter.common.Polling;
 
 @Tag("extended")
 class UserTableCopierTest {
+  private static final int WRITER_COUNT = 6;
   private static final String ROWS_QUERY =
       "SELECT id, HEX(note), HEX(content), amount, ratio + 0e0, UNIX_TIMESTAMP(created), document, HEX(flags), state, doubled, counter FROM shop.`odd ?``name` ORDER BY id";
 
@@ -151,6 +156,65 @@ class UserTableCopierTest {
 
     assertThatThrownBy(() -> cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR))
         .hasMessageContaining("applications.shop.read returns different rows on database-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mariadb", "mysql"})
+  void overlappingWritersStarveNeitherTheCopyNorTheRead(String type, @TempDir Path directory)
+      throws Exception {
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            "applications: {shop: {command: [cat], read: 'SELECT 5, id FROM orders', setup: ['CREATE TABLE IF NOT EXISTS orders (id INT) ENGINE=MyISAM']}}");
+    cluster.startConfiguredCluster(
+        directory,
+        localFile,
+        type,
+        "database.nodes=2",
+        "fault.type=none",
+        "replication.mode=async",
+        "load.application=shop");
+    executeUnlogged("INSERT INTO orders VALUES (1)");
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      for (int index = 0; index < WRITER_COUNT; index++) {
+        threads.execute(this::updateUntilInterrupted);
+      }
+      String query =
+          "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'UPDATE orders%'";
+      MysqlStatements.runWithRetries(
+          () ->
+              assertThat(MysqlStatements.queryText(cluster, NODE_1, query))
+                  .isEqualTo(Integer.toString(WRITER_COUNT)));
+      List<Long> sequences = new CopyOnWriteArrayList<>();
+
+      MysqlStatements.runWithRetries(() -> createCopier().copyTables(session -> "GTIDs"));
+      MysqlStatements.runWithRetries(
+          () ->
+              ApplicationSupport.of(cluster.getContext().plan().settings())
+                  .readApplicationRows(
+                      cluster.getContext(),
+                      NODE_1,
+                      (clientId, sequence) -> sequences.add(sequence)));
+
+      assertThat(sequences).containsExactly(1L);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private void updateUntilInterrupted() {
+    try (Connection connection =
+        MysqlConnector.forAdmin(cluster.getContext())
+            .openConnection(NODE_1, ServerCluster.TIMEOUT)) {
+      SqlSession session = new SqlSession(connection);
+      session.executeStatement("SET SESSION sql_log_bin = 0");
+      while (!Thread.currentThread().isInterrupted()) {
+        session.executeStatement("UPDATE orders SET id = id + SLEEP(0.05)");
+      }
+    } catch (SQLException ended) {
+      // The test has stopped the server.
+    }
   }
 
   private UserTableCopier createCopier() {
