@@ -407,6 +407,23 @@ class WorkerTest {
         .containsExactly(new IdentityRange(1, 1, 300));
   }
 
+  @Test
+  void committedPrefixReservesEveryWriteThatWasSent() throws IOException {
+    SimulatedWorker simulated = startWorker("load.clients=1");
+    simulated.runTicks(3_000);
+    IdentitySet sent = new IdentitySet();
+    sent.add(1, 1, simulated.getStatus().sent());
+
+    Checkpoint prefix = simulated.worker.getCommittedPrefix().join();
+
+    assertThat(
+            simulated
+                .replayStreams((int) prefix.entryCount(), false)
+                .selectOutcomes(sent)
+                .getIssued())
+        .isEqualTo(sent);
+  }
+
   private static IdentitySet selectAcks(
       SimulatedWorker simulated, Checkpoint checkpoint, String name) throws IOException {
     StreamReplay replay = simulated.replayStreams((int) checkpoint.entryCount(), false);
