@@ -34,5 +34,7 @@ Capturing is a separate service interface, so an adapter without it stays valid.
 
 ## What is not reproduced
 
+[Capture facts](capture-facts.md) later changed two of these decisions: a capture no longer replaces any file, and a value that may not survive a restart rules out a `yes`.
+
 A value that was only set at run time survives a restart in the trial, but not in production. Modelling that needs two sets of values for each node, and the failover tool's own run-time changes
 would have to be told from an operator's.

@@ -5,9 +5,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.CommitOverride;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
@@ -33,7 +35,9 @@ public final class Captures {
           report.nodes(),
           report.outsidePeers(),
           report.commitOverrides(),
-          report.unsupported());
+          report.unsupported(),
+          report.unreproduced(),
+          report.tmpfsSettings());
     } finally {
       context.dialer().close();
     }
@@ -62,23 +66,57 @@ public final class Captures {
     UsageException.throwIfAny(errors);
   }
 
-  /** Returns {@code inspection} with the capture's overrides, unless an outside peer matters. */
+  /**
+   * Returns {@code inspection} with what else in {@code capture} rules out a yes. Throws if a trial
+   * that waits for replicas would be safer than the captured cluster.
+   */
   static ConfigurationInspection applyCapture(
       ClusterCapture capture, ConfigurationInspection inspection) {
-    UsageException.throwIfAny(
-        capture.outsidePeers().stream()
-            .filter(ClusterCapture.Peer::confirmsCommits)
-            .filter(peer -> inspection.replication().mode() != ReplicationMode.ASYNC)
-            .map(
-                peer ->
-                    ("a trial cannot reproduce the capture: %s confirms commits that no captured replica may have."
-                            + " Capture it as a node if it can be promoted, or else stop it from confirming commits")
-                        .formatted(peer.description()))
-            .toList());
-    return inspection.withCommitOverrides(
-        capture.commitOverrides().stream()
-            .map(setting -> new CommitOverride(setting.scope(), setting.name(), setting.value()))
-            .toList());
+    if (inspection.replication().mode() != ReplicationMode.ASYNC) {
+      UsageException.throwIfAny(
+          Stream.concat(
+                  capture.outsidePeers().stream()
+                      .filter(ClusterCapture.Peer::confirmsCommits)
+                      .map(
+                          peer ->
+                              peer.description()
+                                  + " confirms commits that no captured replica may have."
+                                  + " Capture it as a node if it can be promoted, or else stop it from confirming commits"),
+                  capture.tmpfsSettings().stream()
+                      .map(
+                          setting ->
+                              setting
+                                  + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk"))
+              .map(text -> "a trial cannot reproduce the capture: " + text)
+              .toList());
+    }
+    return inspection
+        .withMissingInputs(
+            Stream.concat(streamMissingInputs(capture), inspection.missingInputs().stream())
+                .toList())
+        .withCommitOverrides(
+            capture.commitOverrides().stream()
+                .map(
+                    setting -> new CommitOverride(setting.scope(), setting.name(), setting.value()))
+                .toList());
+  }
+
+  private static Stream<MissingInput> streamMissingInputs(ClusterCapture capture) {
+    if (capture.captureVersion() < ClusterCapture.VERSION) {
+      return Stream.of(
+          new MissingInput(
+              "capture",
+              "The capture of %s has capture_version %d, which does not show who can confirm commits after a promotion, or which values survive a restart."
+                  .formatted(capture.formatDate(), capture.captureVersion()),
+              "a new capture, taken with this release"));
+    }
+    return capture.unreproduced().stream()
+        .map(
+            text ->
+                new MissingInput(
+                    "capture",
+                    "A trial does not reproduce that " + text + ".",
+                    "a new capture, taken after that is corrected"));
   }
 
   private static ClusterCapturer findCapturer(String type) {

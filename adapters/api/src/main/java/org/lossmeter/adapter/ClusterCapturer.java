@@ -23,7 +23,17 @@ public interface ClusterCapturer {
       List<ClusterCapture.Node> nodes,
       List<ClusterCapture.Peer> outsidePeers,
       List<ClusterCapture.ScopedSetting> commitOverrides,
-      List<String> unsupported) {}
+      List<String> unsupported,
+      List<String> unreproduced,
+      List<String> tmpfsSettings) {
+    public Report(
+        List<ClusterCapture.Node> nodes,
+        List<ClusterCapture.Peer> outsidePeers,
+        List<ClusterCapture.ScopedSetting> commitOverrides,
+        List<String> unsupported) {
+      this(nodes, outsidePeers, commitOverrides, unsupported, List.of(), List.of());
+    }
+  }
 
   List<String> listTypes();
 

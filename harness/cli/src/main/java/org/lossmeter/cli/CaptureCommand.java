@@ -69,7 +69,7 @@ final class CaptureCommand implements Callable<Integer> {
     LocalConfiguration machine = LocalConfiguration.load(localConfigurationFile);
     AdapterJars.loadJars(machine.adapterJars());
     ClusterCapture capture = Captures.captureCluster(createSettings(machine), machine, findTool());
-    Files.write(outputFile, Json.toIndentedBytes(capture));
+    Files.writeString(outputFile, capture.formatFile());
     StandardOutput.printText(describeCapture(capture));
     return 0;
   }
@@ -131,6 +131,10 @@ final class CaptureCommand implements Callable<Integer> {
           "For %s, %s = %s weakens commits, which rules out a yes.\n"
               .formatted(setting.scope(), setting.name(), setting.value()));
     }
+    for (String setting : capture.tmpfsSettings()) {
+      text.append(setting + " is on a tmpfs, so trials that wait for replicas are refused.\n");
+    }
+    capture.unreproduced().forEach(fact -> text.append("A yes is ruled out: " + fact + ".\n"));
     capture.unsupported().forEach(problem -> text.append("Trials are refused: " + problem + ".\n"));
     return text + "To run it, name the file as `capture` in an entry of `configurations`.\n";
   }

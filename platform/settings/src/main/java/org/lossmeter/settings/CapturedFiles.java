@@ -1,14 +1,22 @@
 package org.lossmeter.settings;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
+import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
+import com.fasterxml.jackson.core.filter.TokenFilter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 
 /**
@@ -36,18 +44,53 @@ final class CapturedFiles {
                   database.type(),
                   database.nodes()));
     }
-    ClusterCapture.Node captured =
-        capture.nodes().get(settings.describeTopology().listNames(Role.DATABASE).indexOf(node));
+    int index = settings.describeTopology().listNames(Role.DATABASE).indexOf(node);
+    ClusterCapture.Node captured = capture.nodes().get(index);
     // Messages and reports name a setting's origin by the name of its file.
     String name = ("capture of " + capture.formatDate()).replaceAll("[^\\w -]", "");
+    Path source = Path.of(Objects.requireNonNull(files.capture()));
+    String serverFile =
+        writeFile(name, alignLines(captured.server(), source, "/nodes/" + index + "/server"));
     return files
-        .withServer(
-            Stream.concat(files.server().stream(), Stream.of(writeFile(name, captured.server())))
-                .toList())
+        .withServer(Stream.concat(files.server().stream(), Stream.of(serverFile)).toList())
         .withFailoverTool(
             captured.failoverTool().isEmpty()
                 ? files.failoverTool()
-                : List.of(writeFile(name, captured.failoverTool())));
+                : List.of(
+                    writeFile(
+                        name,
+                        alignLines(
+                            captured.failoverTool(),
+                            source,
+                            "/nodes/" + index + "/failover_tool"))));
+  }
+
+  /**
+   * Inserts empty lines, so that each of {@code lines} has the line number that it has in the array
+   * at {@code pointer} of {@code source}.
+   */
+  private static List<String> alignLines(List<String> lines, Path source, String pointer) {
+    List<String> aligned = new ArrayList<>();
+    Iterator<String> remaining = lines.iterator();
+    try (JsonParser parser =
+        new FilteringParserDelegate(
+            Json.getMapper().createParser(source.toFile()),
+            new JsonPointerBasedFilter(pointer),
+            TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
+            /* allowMultipleMatches= */ false)) {
+      while (remaining.hasNext() && parser.nextToken() != null) {
+        if (parser.currentToken().isScalarValue()) {
+          while (aligned.size() + 1 < parser.currentTokenLocation().getLineNr()) {
+            aligned.add("");
+          }
+          aligned.add(remaining.next());
+        }
+      }
+    } catch (IOException e) {
+      throw new UsageException("cannot read the capture " + source + ": " + e.getMessage(), e);
+    }
+    remaining.forEachRemaining(aligned::add);
+    return aligned;
   }
 
   private static String writeFile(String name, List<String> lines) {

@@ -1,9 +1,16 @@
 package org.lossmeter.settings;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.util.DefaultIndenter;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.core.util.Separators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
@@ -18,6 +25,10 @@ import org.lossmeter.common.UsageException;
  * @param outsidePeers what else replicates from the nodes
  * @param commitOverrides the settings of roles and databases that weaken commits
  * @param unsupported sentences that each describe something that no trial can reproduce
+ * @param unreproduced sentences that each name a replication fact that a trial runs without, and
+ *     that is not known to be harmless. Each rules out a yes
+ * @param tmpfsSettings the settings whose data directory is on a tmpfs, each with its node's
+ *     address
  */
 public record ClusterCapture(
     int captureVersion,
@@ -26,10 +37,26 @@ public record ClusterCapture(
     List<Node> nodes,
     List<Peer> outsidePeers,
     List<ScopedSetting> commitOverrides,
-    List<String> unsupported) {
-  public static final int VERSION = 1;
+    List<String> unsupported,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unreproduced,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tmpfsSettings) {
+  /** Version 1 lacks {@code unreproduced}, {@code tmpfsSettings} and the nodes' {@code origins}. */
+  public static final int VERSION = 2;
 
   private static final long MAX_FILE_BYTES = 4 << 20;
+
+  /** Where a server has a value from, which decides whether the value survives a restart. */
+  public enum Origin {
+    /** The server read it from its configuration files. */
+    @JsonProperty("file")
+    FILE,
+    /** It overrides those files at each start, as the command line or a persisted setting does. */
+    @JsonProperty("override")
+    OVERRIDE,
+    /** It was set at run time, or the server does not report its origin. */
+    @JsonProperty("run_time")
+    RUN_TIME
+  }
 
   /**
    * One server.
@@ -37,19 +64,31 @@ public record ClusterCapture(
    * @param server its effective settings, as lines of its own configuration file
    * @param failoverTool likewise for its failover tool; empty if that was not captured
    * @param omitted the names of the settings that set an identity, an address, a path or a secret
+   * @param origins by name, for the replication settings that are not known to be defaults
    */
   public record Node(
       String address,
       String version,
       List<String> server,
       List<String> failoverTool,
-      List<String> omitted) {
+      List<String> omitted,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Origin> origins) {
+    public Node(
+        String address,
+        String version,
+        List<String> server,
+        List<String> failoverTool,
+        List<String> omitted) {
+      this(address, version, server, failoverTool, omitted, Map.of());
+    }
+
     public Node {
       Objects.requireNonNull(address, "address");
       Objects.requireNonNull(version, "version");
       server = List.copyOf(server);
       failoverTool = List.copyOf(failoverTool);
       omitted = List.copyOf(omitted);
+      origins = Map.copyOf(origins);
     }
   }
 
@@ -80,6 +119,8 @@ public record ClusterCapture(
     outsidePeers = List.copyOf(outsidePeers);
     commitOverrides = List.copyOf(commitOverrides);
     unsupported = List.copyOf(unsupported);
+    unreproduced = List.copyOf(unreproduced);
+    tmpfsSettings = List.copyOf(tmpfsSettings);
   }
 
   /** Throws a {@link UsageException} unless {@code file} is a capture that this release reads. */
@@ -89,8 +130,8 @@ public record ClusterCapture(
         throw new IOException("it is larger than " + MAX_FILE_BYTES + " bytes");
       }
       int version = Json.getMapper().readTree(file.toFile()).path("capture_version").asInt();
-      if (version != VERSION) {
-        throw new IOException("capture_version is " + version + "; expected " + VERSION);
+      if (version < 1 || version > VERSION) {
+        throw new IOException("capture_version is " + version + "; expected 1 to " + VERSION);
       }
       return Json.getMapper().readValue(file.toFile(), ClusterCapture.class);
     } catch (IOException e) {
@@ -99,6 +140,20 @@ public record ClusterCapture(
               .formatted(file, e.toString().lines().findFirst().orElse("")),
           e);
     }
+  }
+
+  /** Returns the file's content, with each setting on a line of its own. */
+  public String formatFile() throws IOException {
+    DefaultIndenter indenter = new DefaultIndenter("  ", "\n");
+    DefaultPrettyPrinter printer =
+        new DefaultPrettyPrinter(
+                Separators.createDefaultInstance()
+                    .withObjectFieldValueSpacing(Separators.Spacing.AFTER)
+                    .withObjectEmptySeparator("")
+                    .withArrayEmptySeparator(""))
+            .withObjectIndenter(indenter)
+            .withArrayIndenter(indenter);
+    return Json.getMapper().writer(printer).writeValueAsString(this) + "\n";
   }
 
   /** Returns the date of the capture, such as 2027-01-31. */

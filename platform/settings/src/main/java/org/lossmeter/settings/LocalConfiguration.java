@@ -164,6 +164,18 @@ public record LocalConfiguration(
    * setting.
    */
   public ConfigurationFiles findFiles(TrialSettings settings, String node) {
+    ConfigurationFiles files = selectFiles(settings, node);
+    return findCapture(settings)
+        .map(capture -> CapturedFiles.addCapture(files, capture, settings, node))
+        .orElse(files);
+  }
+
+  /** Like {@link #findFiles}, but without the capture. */
+  public ConfigurationFiles findListedFiles(TrialSettings settings, String node) {
+    return selectFiles(settings, node).withCapture(null);
+  }
+
+  private ConfigurationFiles selectFiles(TrialSettings settings, String node) {
     String name = settings.database().configuration();
     ConfigurationFiles files = name == null ? ConfigurationFiles.NONE : configurations.get(name);
     if (files == null) {
@@ -177,9 +189,7 @@ public record LocalConfiguration(
           "configurations.%s.nodes has %s, but the trial's nodes are %s"
               .formatted(name, files.nodes().keySet(), nodes));
     }
-    return findCapture(settings)
-        .map(capture -> CapturedFiles.addCapture(files.selectNode(node), capture, settings, node))
-        .orElseGet(() -> files.selectNode(node));
+    return files.selectNode(node);
   }
 
   /** Returns the capture of {@code database.configuration}, and throws if it is unreadable. */

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.settings.ClusterCapture;
@@ -17,7 +20,8 @@ import org.lossmeter.settings.ClusterCapture;
  *
  * @param variables may hold secrets
  * @param origins where each variable's value comes from
- * @param status the semi-sync status variables
+ * @param persisted what {@code SET PERSIST} has stored for the next start
+ * @param status the status variables
  * @param channels the rows of {@code SHOW REPLICA STATUS}
  * @param logStatus the row of {@code SHOW BINARY LOG STATUS}; empty without a binary log
  */
@@ -26,6 +30,7 @@ record CapturedServer(
     Flavor flavor,
     ServerVariables variables,
     ServerVariables origins,
+    ServerVariables persisted,
     ServerVariables status,
     List<SqlRow> channels,
     Map<String, String> logStatus) {
@@ -37,6 +42,26 @@ record CapturedServer(
       Pattern.compile(
           "gtid_(purged|executed|\\w+_(pos|state))|sql_replica_skip_counter|\\w+_(now|abort)");
 
+  private static final Pattern OVERRIDING_ORIGIN = Pattern.compile("COMMAND.LINE|PERSISTED");
+
+  /** The servers report the origin of a default for these, whatever an option sets. */
+  private static final Pattern UNTRACKED_NAME =
+      Pattern.compile(
+          "default_(tmp_)?storage_engine|(tx|transaction)_isolation|time_zone|autocommit"
+              + "|(character_set|collation)_server|lc_time_names|replica_parallel_mode");
+
+  private static final Map<String, String> OPTION_BY_VARIABLE =
+      Map.of("time_zone", "default_time_zone", "tx_isolation", "transaction_isolation");
+
+  private static final List<String> DATA_PATH_NAMES =
+      List.of(
+          "datadir",
+          "log_bin_basename",
+          "relay_log_basename",
+          "innodb_data_home_dir",
+          "innodb_log_group_home_dir",
+          "innodb_undo_directory");
+
   static CapturedServer queryServer(String address, Flavor flavor, SqlSession session)
       throws SQLException {
     ServerVariables variables = ServerVariables.querySystemVariables(session);
@@ -45,7 +70,12 @@ record CapturedServer(
         flavor,
         variables,
         ServerVariables.queryVariables(session, flavor.getVariableOriginsSql()),
-        ServerVariables.queryVariables(session, "SHOW GLOBAL STATUS LIKE 'Rpl_semi_sync_%'"),
+        variables.isEnabled("persisted_globals_load")
+            ? ServerVariables.queryVariables(
+                session,
+                "SELECT variable_name AS Variable_name, variable_value AS Value FROM performance_schema.persisted_variables")
+            : ServerVariables.normalizeNames(Map.of()),
+        ServerVariables.queryVariables(session, "SHOW GLOBAL STATUS"),
         flavor.queryChannels(session),
         variables.isEnabled("log_bin") ? flavor.queryBinaryLogStatus(session).values() : Map.of());
   }
@@ -67,52 +97,174 @@ record CapturedServer(
 
   ClusterCapture.Node describeNode() {
     List<String> lines = new ArrayList<>(List.of("[mysqld]"));
-    List<String> omitted = new ArrayList<>();
     if (flavor instanceof MysqlFlavor) {
       lines.add(formatLine("plugin_load", String.join(";", listSemiSyncLibraries())));
     }
     lines.add(variables.isEnabled("log_bin") ? "log_bin" : "skip_log_bin");
-    new TreeMap<>(variables.values())
-        .forEach(
-            (name, value) -> {
-              String serverName = variables.getServerName(name);
-              if (!isCaptured(name)) {
-                return;
-              }
-              if (OptionPolicy.INSTANCE.isOverridden(name, value) && !isStartupFlag(name)) {
-                omitted.add(serverName);
-              } else {
-                // Not every variable is an option too.
-                String prefix = ServerVariables.affectsDurability(name) ? "" : "loose_";
-                lines.add(formatLine(prefix + serverName, value));
-              }
-            });
+    Map<String, ClusterCapture.Origin> originByName = new TreeMap<>();
+    for (String name : listCapturedNames()) {
+      if (isOmitted(name)) {
+        continue;
+      }
+      // Not every variable is an option too.
+      String prefix = ServerVariables.affectsDurability(name) ? "" : "loose_";
+      lines.add(
+          formatLine(
+              prefix + OPTION_BY_VARIABLE.getOrDefault(name, variables.getServerName(name)),
+              isStartupFlag(name) && persisted.hasVariable(name)
+                  ? persisted.getText(name)
+                  : variables.getText(name)));
+      if (ReplicationFacts.isReplicationVariable(name)
+          || name.equals(ServerVariables.SOURCE_ENABLED)) {
+        findOrigin(name).ifPresent(origin -> originByName.put(name, origin));
+      }
+    }
+    lines.addAll(listStartupOptions());
+    // A primary has no channel, and gets the filters in its variables when it becomes a replica.
     Stream.concat(
-            listRunningChannels().stream(), Stream.of(ServerVariables.normalizeNames(logStatus)))
-        .flatMap(CapturedServer::formatFilters)
+            isPrimary() ? Stream.of(variables) : listRunningChannels().stream(),
+            Stream.of(ServerVariables.normalizeNames(logStatus)))
+        .flatMap(this::formatFilters)
         .forEach(lines::add);
     return new ClusterCapture.Node(
-        address, variables.getText("version"), lines, List.of(), omitted);
+        address,
+        variables.getText("version"),
+        lines,
+        List.of(),
+        listCapturedNames().stream().filter(this::isOmitted).map(variables::getServerName).toList(),
+        originByName);
   }
 
   /**
-   * A default of a durability setting must override the user's files too. The storage engine always
-   * has the origin of a default.
+   * Returns a clause for each fact that a trial runs without, unless it is known to be harmless.
    */
+  List<String> listUnreproducedFacts() {
+    List<String> facts = new ArrayList<>();
+    for (ServerVariables channel : listRunningChannels()) {
+      for (String column : ReplicationFacts.listUnreproducedColumns(channel, variables)) {
+        String value = channel.getText(column);
+        facts.add(
+            "the channel of %s has %s%s"
+                .formatted(
+                    address,
+                    channel.getServerName(column),
+                    // The value of an unknown column may be a secret.
+                    value.matches("(?i)[\\d, ]+|no") ? " = " + value : ""));
+      }
+    }
+    for (String name : listCapturedNames()) {
+      if (isOmitted(name)
+          && !variables.getText(name).isEmpty()
+          && !OptionIsolation.isKnownName(variables.getServerName(name))) {
+        facts.add(
+            "%s sets %s, which may be an address, a path or a secret"
+                .formatted(address, variables.getServerName(name)));
+      }
+    }
+    for (String name : new TreeSet<>(persisted.values().keySet())) {
+      if (variables.hasVariable(name)
+          && !isPersisted(name)
+          && (ReplicationFacts.isReplicationVariable(name)
+              || (name.equals(ServerVariables.SOURCE_ENABLED)
+                  && isPrimary()
+                  && variables.isEnabled(name)))) {
+        facts.add(
+            "%s has persisted another value of %s for its next start"
+                .formatted(address, variables.getServerName(name)));
+      }
+    }
+    for (String name : List.of("init_connect", "init_replica")) {
+      if (!StartupSql.hasOnlyIsolatedStatements(
+          new ServerOption(name, variables.getText(name), address))) {
+        facts.add(
+            "%s of %s changes replication or runs other code"
+                .formatted(variables.getServerName(name), address));
+      }
+    }
+    if (isPrimary()
+        && variables.isEnabled(ServerVariables.SOURCE_ENABLED)
+        && !status.isEnabled("rpl_semi_sync_source_status")) {
+      facts.add(
+          "%s has fallen back to async replication: %s"
+              .formatted(address, status.describeVariable("rpl_semi_sync_source_status")));
+    }
+    return facts;
+  }
+
+  List<String> listTmpfsSettings() {
+    return DATA_PATH_NAMES.stream()
+        .filter(name -> ServerFaults.isTmpfsPath(variables.getText(name)))
+        .map(name -> name + " of " + address)
+        .toList();
+  }
+
+  /** MariaDB has no variable for these options, but its status shows their effect. */
+  private List<String> listStartupOptions() {
+    List<String> lines = new ArrayList<>();
+    if (status.hasVariable("rpl_status")) {
+      lines.add(
+          formatLine(
+              "init_rpl_role",
+              status.getText("rpl_status").endsWith("MASTER") ? "MASTER" : "SLAVE"));
+    }
+    // A server that syncs its files has done so during its start.
+    if (status.getText("syncs").equals("0") && variables.isEnabled("log_bin")) {
+      lines.add("debug_no_sync");
+    }
+    return lines;
+  }
+
+  private List<String> listCapturedNames() {
+    return variables.values().keySet().stream().filter(this::isCaptured).sorted().toList();
+  }
+
+  /** A default of a durability setting must override the user's files too. */
   private boolean isCaptured(String name) {
-    boolean changed = !DEFAULT_ORIGIN.matcher(origins.getText(name)).matches();
-    return (changed
+    boolean hasValue = !variables.getText(name).isEmpty();
+    return (!DEFAULT_ORIGIN.matcher(origins.getText(name)).matches()
             || ServerVariables.affectsDurability(name)
-            || name.equals("default_storage_engine"))
+            || (UNTRACKED_NAME.matcher(name).matches() && hasValue)
+            || (isStartupFlag(name) && persisted.hasVariable(name)))
         && !name.equals("log_bin")
         && !STATE_NAME.matcher(name).matches()
-        && !(name.equals("innodb_flush_method") && variables.getText(name).isEmpty());
+        && (hasValue || !name.equals("innodb_flush_method"));
+  }
+
+  private boolean isOmitted(String name) {
+    return OptionPolicy.INSTANCE.isOverridden(name, variables.getText(name))
+        && !isStartupFlag(name);
   }
 
   /** What a failover tool sets at run time says nothing of how the server restarts. */
   private boolean isStartupFlag(String name) {
     return name.matches("(super_)?read_only|skip_replica_start")
-        && !RUN_TIME_ORIGIN.matcher(origins.getText(name)).matches();
+        && (persisted.hasVariable(name)
+            || !RUN_TIME_ORIGIN.matcher(origins.getText(name)).matches());
+  }
+
+  /** Is empty for a default. */
+  private Optional<ClusterCapture.Origin> findOrigin(String name) {
+    String origin = origins.getText(name);
+    if (isPersisted(name) || OVERRIDING_ORIGIN.matcher(origin).matches()) {
+      return Optional.of(ClusterCapture.Origin.OVERRIDE);
+    }
+    if (RUN_TIME_ORIGIN.matcher(origin).matches()) {
+      return Optional.of(ClusterCapture.Origin.RUN_TIME);
+    }
+    return DEFAULT_ORIGIN.matcher(origin).matches()
+        ? Optional.empty()
+        : Optional.of(ClusterCapture.Origin.FILE);
+  }
+
+  /** Returns whether the running value of {@code name} is stored for the next start. */
+  private boolean isPersisted(String name) {
+    String stored = persisted.getText(name);
+    String running = variables.getText(name);
+    return persisted.hasVariable(name)
+        && (running.matches("ON|OFF")
+            ? ServerVariables.isOn(stored) == ServerVariables.isOn(running)
+                && stored.matches("(?i)on|off|true|false|[01]")
+            : stored.equalsIgnoreCase(running));
   }
 
   private List<String> listSemiSyncLibraries() {
@@ -127,17 +279,13 @@ record CapturedServer(
   }
 
   /** The status lists each filter under the name of its option. */
-  private static Stream<String> formatFilters(ServerVariables row) {
-    return new TreeMap<>(row.values())
-        .entrySet().stream()
-            .filter(
-                column ->
-                    column.getKey().matches("(binlog|replicate)_(wild_)?(do|ignore)_(db|table)"))
-            .flatMap(
-                column ->
-                    Stream.of(column.getValue().split(","))
-                        .filter(value -> !value.isEmpty())
-                        .map(value -> formatLine(column.getKey(), value)));
+  private Stream<String> formatFilters(ServerVariables row) {
+    return ReplicationFilters.parseStatus(
+            new SqlRow(new TreeMap<>(row.values())), flavor, variables)
+        .options()
+        .stream()
+        .filter(option -> ReplicationFilters.isFilter(option.name()))
+        .map(option -> formatLine(option.name(), String.valueOf(option.value())));
   }
 
   private static String formatLine(String name, String value) {

@@ -5,9 +5,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterCapturer;
@@ -28,6 +30,7 @@ public final class MysqlCapturer implements ClusterCapturer {
   /** The errors of a statement that needs a table's or a global privilege. */
   private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1142, 1227);
 
+  private static final String IGNORED_SERVER_IDS = "replicate_ignore_server_ids";
   private static final Pattern UNLOGGED_SESSION = Pattern.compile("(?i)\\bsql_log_bin\\b");
 
   @Override
@@ -56,7 +59,11 @@ public final class MysqlCapturer implements ClusterCapturer {
     if (tool != null) {
       throw new UsageException("--failover-tool applies only to Patroni and Sentinel");
     }
-    List<CapturedServer> servers = queryServers(context);
+    return describeCluster(queryServers(context));
+  }
+
+  /** {@code servers} starts with the primary. */
+  static Report describeCluster(List<CapturedServer> servers) {
     return new Report(
         servers.stream().map(CapturedServer::describeNode).toList(),
         listOutsidePeers(servers),
@@ -69,9 +76,9 @@ public final class MysqlCapturer implements ClusterCapturer {
                     new ClusterCapture.ScopedSetting(
                         "the sessions on " + server.address(), "init_connect", "SET sql_log_bin"))
             .toList(),
-        servers.stream()
-            .flatMap(server -> listUnsupported(server, servers.get(0)).stream())
-            .toList());
+        servers.stream().flatMap(server -> listUnsupported(server, servers).stream()).toList(),
+        servers.stream().flatMap(server -> server.listUnreproducedFacts().stream()).toList(),
+        servers.stream().flatMap(server -> server.listTmpfsSettings().stream()).toList());
   }
 
   private static List<CapturedServer> queryServers(AdapterContext context) throws IOException {
@@ -111,38 +118,66 @@ public final class MysqlCapturer implements ClusterCapturer {
         : "GRANT REPLICATION CLIENT ON *.*";
   }
 
-  /** The primary counts its semi-sync clients, but does not name them to such an account. */
+  /**
+   * A server counts its semi-sync clients, but does not name them to such an account. Those of a
+   * replica confirm commits after its promotion.
+   */
   private static List<ClusterCapture.Peer> listOutsidePeers(List<CapturedServer> servers) {
-    long outsideCount =
-        servers.get(0).status().getCount("rpl_semi_sync_source_clients")
-            - servers.stream()
-                .skip(1)
-                .filter(server -> server.status().isEnabled("rpl_semi_sync_replica_status"))
-                .count();
-    return outsideCount <= 0
-        ? List.of()
-        : List.of(
+    long confirmingCount =
+        servers.stream()
+            .skip(1)
+            .filter(server -> server.status().isEnabled("rpl_semi_sync_replica_status"))
+            .count();
+    List<ClusterCapture.Peer> peers = new ArrayList<>();
+    for (CapturedServer server : servers) {
+      long outsideCount =
+          server.status().getCount("rpl_semi_sync_source_clients")
+              - (server.isPrimary() ? confirmingCount : 0);
+      if (outsideCount > 0) {
+        peers.add(
             new ClusterCapture.Peer(
                 Numbers.formatCount(outsideCount, "further semi-sync client")
                     + " of "
-                    + servers.get(0).address(),
+                    + server.address(),
                 true));
+      }
+    }
+    return peers;
   }
 
-  private static List<String> listUnsupported(CapturedServer server, CapturedServer primary) {
+  private static List<String> listUnsupported(CapturedServer server, List<CapturedServer> servers) {
+    CapturedServer primary = servers.get(0);
+    List<String> serverIds =
+        servers.stream().map(node -> node.variables().getText("server_id")).toList();
     List<String> problems = new ArrayList<>();
+    if (Collections.frequency(serverIds, server.variables().getText("server_id")) > 1) {
+      problems.add(
+          server.address() + " has the server_id of another node, whose writes it would discard");
+    }
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
       if (ClusterPlugin.isSelectedBy(server.variables().getText(plugin.getVariableName()))) {
         problems.add(plugin.formatRefusal(server.address()));
       }
     }
     for (ServerVariables channel : server.listRunningChannels()) {
-      if (!channel.getText("source_server_id").equals(primary.variables().getText("server_id"))) {
+      if (!channel.getText("replica_io_running").equals("Yes")) {
+        problems.add(
+            "%s does not replicate: %s"
+                .formatted(server.address(), channel.describeVariable("replica_io_running")));
+      } else if (!channel
+          .getText("source_server_id")
+          .equals(primary.variables().getText("server_id"))) {
         problems.add(
             "%s does not replicate directly from the primary %s"
                 .formatted(server.address(), primary.address()));
       }
-      if (channel.getText("replica_sql_running").equals("No")) {
+      if (Stream.of(channel.getText(IGNORED_SERVER_IDS).split("[, ]+", -1))
+          .anyMatch(serverIds::contains)) {
+        problems.add(
+            "%s discards the writes of a captured node: %s"
+                .formatted(server.address(), channel.describeVariable(IGNORED_SERVER_IDS)));
+      }
+      if (!channel.getText("replica_sql_running").equals("Yes")) {
         problems.add(server.address() + " does not apply what it receives");
       }
       if (channel.getCount("sql_delay") > 0) {

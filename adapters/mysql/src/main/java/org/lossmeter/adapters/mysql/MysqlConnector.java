@@ -108,7 +108,10 @@ final class MysqlConnector implements SqlConnector {
 
   static MysqlConnector forCapture(AdapterContext context) {
     return new MysqlConnector(
-        context, context::resolveEndpoint, NodeSchema.ADMIN_USER, CAPTURE_SESSION_SQL);
+        context,
+        node -> context.plan().getProcess(node).address(),
+        NodeSchema.ADMIN_USER,
+        CAPTURE_SESSION_SQL);
   }
 
   /** Like {@link #forAdmin}, but no link fault affects the connections. */

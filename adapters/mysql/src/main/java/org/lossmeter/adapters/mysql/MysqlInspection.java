@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import org.lossmeter.common.Durations;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.MissingInput;
+import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.ConfigurationFiles;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.Role;
@@ -60,6 +62,19 @@ final class MysqlInspection {
     PersistedVariables.refuseHiddenDifferences(optionsByFiles);
     PersistedVariables.refuseSharedDurabilityChanges(server, optionsByFiles);
     SemiSyncRules rules = SemiSyncRules.of(settings, variables, nodes.get(0));
+    List<MissingInput> missingInputs =
+        new ArrayList<>(listMissingInputs(settings, server, optionsByFiles.keySet()));
+    ClusterCapture capture = machine.findCapture(settings).orElse(null);
+    if (capture != null) {
+      CaptureInspection inspection = new CaptureInspection(settings, machine, capture);
+      inspection
+          .checkSourceFlag(server.flavor())
+          .or(() -> inspection.checkPromotedNodes(rules))
+          .ifPresent(missingInputs::add);
+      for (String node : nodes) {
+        missingInputs.addAll(inspection.checkNode(node, servers.apply(node), options.apply(node)));
+      }
+    }
     String origin =
         rules.listDecidingVariables().stream()
             .flatMap(
@@ -88,7 +103,7 @@ final class MysqlInspection {
             observations,
             /* detectionTimeout= */ null,
             findLargestSizes(nodes.stream().map(options).toList()))
-        .withMissingInputs(listMissingInputs(settings, server, optionsByFiles.keySet()));
+        .withMissingInputs(missingInputs);
   }
 
   private static List<MissingInput> listMissingInputs(

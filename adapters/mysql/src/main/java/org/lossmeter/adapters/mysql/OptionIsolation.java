@@ -53,6 +53,12 @@ final class OptionIsolation {
     return isolated;
   }
 
+  /** Returns whether a trial may drop or replace the reserved option {@code name}. */
+  static boolean isKnownName(String name) {
+    String stem = stripPrefixes(new ServerOption(name, null, ""));
+    return IsolatedOptions.isIsolated(stem) || HARMLESS_NAME.matcher(stem).matches();
+  }
+
   /** Returns {@code option} under the one built-in name that it abbreviates, or else unchanged. */
   ServerOption expandName(ServerOption option) {
     String name = stripPrefixes(option);

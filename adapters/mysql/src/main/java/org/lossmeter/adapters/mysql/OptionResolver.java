@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.SettingChange;
@@ -145,7 +146,25 @@ final class OptionResolver {
     if (flavor instanceof MysqlFlavor) {
       PluginLists.refuseRepairedLists(expanded, Path.of(variables.getText("plugin_dir")));
     }
-    ReplicationFilters.of(expanded, flavor, variables).requireReplicated(files.schema());
+    // Filters accumulate in files, but the captured ones replace the files' until a restart.
+    String capturedOrigin =
+        files.findCapturedFile().map(file -> Path.of(file).getFileName().toString()).orElse(null);
+    expanded.stream()
+        .collect(
+            Collectors.partitioningBy(
+                option -> capturedOrigin != null && option.origin().startsWith(capturedOrigin)))
+        .values()
+        .forEach(
+            source ->
+                ReplicationFilters.of(source, flavor, variables).requireReplicated(files.schema()));
+    if (CaptureInspection.enablesFlagAtPromotion(settings, files)
+        && variables.getText(ServerVariables.SOURCE_ENABLED).equals("OFF")) {
+      addUserOption(
+          new ServerOption(
+              variables.getServerName(ServerVariables.SOURCE_ENABLED),
+              "ON",
+              "failover.toggle_semi_sync"));
+    }
     return expanded;
   }
 

@@ -110,6 +110,12 @@ final class StartupSql {
     }
   }
 
+  /** Returns whether a trial may run without the SQL of {@code option}. */
+  static boolean hasOnlyIsolatedStatements(ServerOption option) {
+    return parseStatements(option).stream()
+        .allMatch(statement -> isIsolated(option, statement.code()));
+  }
+
   /** Returns the options that replace the init_file's SET GLOBAL statements. */
   static List<ServerOption> listAssignedOptions(List<ServerOption> options) {
     return ServerOption.findLast(options, INIT_FILE).stream()

@@ -71,7 +71,10 @@ class MysqlCaptureTest {
         .containsAllEntriesOf(cluster.getObserver().describeServer(NODE_1).settings());
     ConfigurationInspection inspection = inspectConfiguration(file, type);
     assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.SEMI_SYNC);
-    assertThat(inspection.missingInputs()).isEmpty();
+    assertThat(capture.unreproduced()).isEmpty();
+    assertThat(inspection.missingInputs())
+        .map(MissingInput::description)
+        .anyMatch(text -> text.contains("sync_binlog from \"17\" to \"1\""));
 
     MysqlStatements.executeStatements(cluster, NODE_3, "STOP REPLICA SQL_THREAD");
     assertThat(takeCapture().unsupported()).singleElement().asString().contains("does not apply");
@@ -98,6 +101,7 @@ class MysqlCaptureTest {
                         : "rpl_semi_sync_master_enabled",
                     "ON")),
             ServerVariables.normalizeNames(Map.of("default_storage_engine", "COMPILED")),
+            ServerVariables.normalizeNames(Map.of()),
             ServerVariables.normalizeNames(Map.of()),
             List.of(),
             Map.of());

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.recording.observation.CommitOverride;
@@ -26,9 +27,21 @@ final class CommitOverrides {
       ORDER BY 1
       """;
 
+  /** A setting for all roles replaces the server's value in every session. */
+  private static final String HIDDEN_DEFAULT_QUERY =
+      """
+      SELECT source FROM pg_settings
+      WHERE name = 'synchronous_commit' AND source IN ('user', 'database', 'database user', 'client')
+        AND NOT EXISTS (SELECT FROM pg_db_role_setting CROSS JOIN unnest(setconfig) AS entry
+          WHERE setrole = 0 AND setdatabase = 0 AND entry ILIKE 'synchronous\\_commit=%')
+      """;
+
   private CommitOverrides() {}
 
-  /** Returns the overrides that are weaker than the level of {@code session}. */
+  /**
+   * Returns the overrides that are weaker than the level of {@code session}, and the server's own
+   * value if an override of {@code session} hides it.
+   */
   static List<CommitOverride> queryOverrides(SqlSession session) throws SQLException {
     int ownRank = rankLevel(session.queryText("SHOW synchronous_commit"));
     List<CommitOverride> overrides = new ArrayList<>();
@@ -42,6 +55,14 @@ final class CommitOverrides {
                 ServerParameters.SYNCHRONOUS_COMMIT,
                 level));
       }
+    }
+    for (SqlRow row : session.queryRows(HIDDEN_DEFAULT_QUERY)) {
+      overrides.add(
+          new CommitOverride(
+              "a role without an override (reset the %s setting of lossmeter's account, which hides the server's value)"
+                  .formatted(row.getText("source")),
+              ServerParameters.SYNCHRONOUS_COMMIT,
+              ClusterObserver.UNKNOWN_VALUE));
     }
     return overrides;
   }

@@ -79,7 +79,11 @@ record ConfigurationInspector(
                 .collect(
                     Collectors.toMap(node -> node.name, NodeConfiguration::describeConfiguration)),
             patroni == null ? null : Duration.ofSeconds(patroni.ttlSeconds()))
-        .withMissingInputs(new MissingInputs(settings, machine, nodes).listInputs());
+        .withMissingInputs(
+            Stream.concat(
+                    new MissingInputs(settings, machine, nodes).listInputs().stream(),
+                    CaptureInspection.listMissingInputs(settings, machine, server, nodes).stream())
+                .toList());
   }
 
   /** Returns what {@code node} will report as the primary of a healthy cluster. */

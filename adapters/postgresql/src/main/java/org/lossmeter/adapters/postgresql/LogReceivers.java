@@ -84,7 +84,7 @@ final class LogReceivers {
   /**
    * Returns the receivers in the archive's commands, and among the server's and Patroni's slots.
    */
-  private static Stream<String> listReceivers(UserConfiguration node) {
+  static Stream<String> listReceivers(UserConfiguration node) {
     List<String> names = new ArrayList<>();
     RECEIVER_NAME
         .matcher(node.getValue("archive_command") + " " + node.getValue("restore_command"))

@@ -29,15 +29,45 @@ record MissingInputs(
 
   private Stream<MissingInput> streamInputs(NodeConfiguration node) {
     ConfigurationFiles files = machine.findFiles(settings, node.name);
-    return settings.database().configuration() == null || files.capture() != null
+    return settings.database().configuration() == null
         ? Stream.empty()
-        : Stream.concat(
-            checkAlteredFile(node, files).stream(), checkStandbyNames(node, files).stream());
+        : Stream.of(
+                checkAlteredFile(node, files),
+                checkStandbyNames(node, files),
+                checkStrictMode(node, files))
+            .flatMap(Optional::stream);
+  }
+
+  private static Optional<MissingInput> checkStrictMode(
+      NodeConfiguration node, ConfigurationFiles files) {
+    PatroniFile patroni = node.user.patroni();
+    if (patroni == null
+        || !new PatroniSettings(patroni.dynamic()).isStrict()
+        || files.standbyNames() != null) {
+      return Optional.empty();
+    }
+    return LogReceivers.listReceivers(node.user)
+        .findFirst()
+        .map(
+            receiver ->
+                createStandbyInput(
+                    "Without a standby, Patroni's strict mode lets any log receiver confirm commits, and the files mention %s."
+                        .formatted(receiver),
+                    files));
+  }
+
+  private static MissingInput createStandbyInput(String description, ConfigurationFiles files) {
+    return new MissingInput(
+        "standby_names",
+        description,
+        files.capture() == null ? null : "your statement in standby_names");
   }
 
   private static Optional<MissingInput> checkAlteredFile(
       NodeConfiguration node, ConfigurationFiles files) {
-    return files.persistedSettingsStated() || node.user.files().hasLocatedAlteredFile()
+    return files.capture() != null
+            || files.persistedSettingsStated()
+            || node.user.files().hasLocatedAlteredFile()
         ? Optional.empty()
         : Optional.of(
             new MissingInput(
@@ -51,6 +81,8 @@ record MissingInputs(
     return node.findUserStandbyNames().stream()
         .flatMap(parameter -> StandbyNames.parseValue(parameter.value()).names().stream())
         .filter(name -> !isNodeName(name))
+        // A capture shows what a wildcard matches, but not whose a name is that nothing uses now.
+        .filter(name -> files.capture() == null || !name.equals(StandbyNames.WILDCARD))
         .filter(
             name ->
                 stated == null
@@ -59,10 +91,10 @@ record MissingInputs(
         .findFirst()
         .map(
             name ->
-                new MissingInput(
-                    "standby_names",
+                createStandbyInput(
                     "The files do not show whether %s in synchronous_standby_names matches a log receiver."
-                        .formatted(name)));
+                        .formatted(name),
+                    files));
   }
 
   private boolean isNodeName(String name) {

@@ -283,9 +283,7 @@ final class NodeConfiguration {
       userNames.replaceAll(
           (node, userName) -> Collections.frequency(allNames, userName) > 1 ? "" : userName);
     }
-    if (!user.files().peersKnown()) {
-      LogReceivers.refusePossibleReceivers(parameter, userNames, cluster.values());
-    }
+    LogReceivers.refusePossibleReceivers(parameter, userNames, cluster.values());
     StandbyNames names = getStandbyNames();
     StandbyNames translated = names.translateNames(name, userNames);
     if (!translated.equals(names)) {

@@ -7,9 +7,11 @@ import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.common.Json;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -47,6 +49,75 @@ record PatroniCapture(JsonNode dynamic, JsonNode members) {
 
   boolean isSynchronous() {
     return new PatroniSettings(dynamic).isSynchronous();
+  }
+
+  boolean isStrict() {
+    return new PatroniSettings(dynamic).isStrict();
+  }
+
+  String getMemberName(CapturedServer server) {
+    return findMember(server).path("name").asText();
+  }
+
+  /** Returns the names of the members that run none of {@code servers}. */
+  List<String> listOtherMembers(List<CapturedServer> servers) {
+    List<String> names = new ArrayList<>();
+    members.forEach(member -> names.add(member.path("name").asText()));
+    servers.forEach(server -> names.remove(getMemberName(server)));
+    return names;
+  }
+
+  /**
+   * Returns a clause for each fact that a trial runs without, unless it is known to be harmless.
+   * {@code servers} starts with the primary.
+   */
+  List<String> listUnreproducedFacts(List<CapturedServer> servers) {
+    List<String> facts = new ArrayList<>();
+    addUnknownKeys(PatroniFile.DYNAMIC_SECTION, dynamic, facts);
+    for (CapturedServer server : servers) {
+      String upstream = findMember(server).at("/tags/replicatefrom").asText();
+      if (members.findValuesAsText("name").contains(upstream)) {
+        facts.add(server.address() + " has the tag replicatefrom, which may make it cascade");
+      }
+    }
+    long eligibleCount =
+        servers.stream()
+            .skip(1)
+            .map(server -> findMember(server).path("tags"))
+            .filter(tags -> !PatroniSettings.isTrue(tags.path("nosync")))
+            .filter(tags -> !PatroniSettings.isTrue(tags.path("nofailover")))
+            .filter(tags -> tags.path("sync_priority").asInt(1) > 0)
+            .filter(tags -> tags.path("failover_priority").asInt(1) > 0)
+            .count();
+    int expectedCount = new PatroniSettings(dynamic).countAwaitedStandbys((int) eligibleCount);
+    int awaitedCount = servers.get(0).getAwaitedNames().count();
+    if (isSynchronous() && awaitedCount < expectedCount) {
+      facts.add(
+          "synchronous_standby_names of %s waits for %s, and not for the %d of Patroni's mode"
+              .formatted(
+                  servers.get(0).address(),
+                  Numbers.formatCount(awaitedCount, "standby"),
+                  expectedCount));
+    }
+    return facts;
+  }
+
+  /** The servers report their parameters themselves. */
+  private static void addUnknownKeys(String pointer, JsonNode section, List<String> facts) {
+    for (Map.Entry<String, JsonNode> entry : section.properties()) {
+      String key = pointer + "/" + entry.getKey();
+      JsonNode value = entry.getValue();
+      if (PatroniFile.isIsolatedKey(key) || key.endsWith(PatroniFile.PARAMETER_SECTION)) {
+        continue;
+      }
+      if (value.isObject()) {
+        addUnknownKeys(key, value, facts);
+      } else if (!value.isValueNode() || !PatroniFile.isPlainKey(key, value.asText())) {
+        facts.add(
+            "Patroni's dynamic configuration sets "
+                + key.substring(PatroniFile.DYNAMIC_SECTION.length() + 1).replace('/', '.'));
+      }
+    }
   }
 
   /** Returns the member that runs {@code server}. A leader has no name of its own in PostgreSQL. */

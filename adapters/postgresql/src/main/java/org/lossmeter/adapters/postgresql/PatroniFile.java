@@ -91,6 +91,7 @@ record PatroniFile(
   static PatroniFile loadFiles(
       List<String> files,
       List<String> firstNodeFiles,
+      boolean hasCapture,
       JsonNode dynamicOverrides,
       int serverVersion,
       LocalConfiguration machine)
@@ -104,6 +105,7 @@ record PatroniFile(
     command.add(Integer.toString(serverVersion));
     command.add(dynamicOverrides.toString());
     command.add(new String(Json.toBytes(firstNodeFiles), UTF_8));
+    command.add(Boolean.toString(hasCapture));
     command.addAll(files);
     try {
       return Json.fromBytes(ServerPrograms.runProgram(command).getBytes(UTF_8), PatroniFile.class);
@@ -134,6 +136,11 @@ record PatroniFile(
     return APPLIED_KEY.matcher(pointer).matches()
         && !ISOLATED_KEY.matcher(pointer.replaceFirst("^/tags/", "/")).matches()
         && PLAIN_VALUE.matcher(value).matches();
+  }
+
+  /** Returns whether a trial may drop the key or section at {@code pointer}. */
+  static boolean isIsolatedKey(String pointer) {
+    return ISOLATED_KEY.matcher(pointer).matches();
   }
 
   /** Throws for a key that can be neither dropped nor passed to Patroni. */

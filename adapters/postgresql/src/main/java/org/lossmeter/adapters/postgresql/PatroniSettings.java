@@ -120,6 +120,11 @@ record PatroniSettings(JsonNode dynamic) {
         || dynamic.path(SYNCHRONOUS_MODE).asText().equalsIgnoreCase("quorum");
   }
 
+  /** Without a synchronous standby, strict mode sets {@code synchronous_standby_names} to *. */
+  boolean isStrict() {
+    return isSynchronous() && isEnabled(STRICT_MODE);
+  }
+
   /** Applies to synchronous mode. Without an eligible standby, strict mode waits for any one. */
   int countAwaitedStandbys(int eligibleCount) {
     return Math.max(

@@ -6,14 +6,18 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterCapturer;
 import org.lossmeter.adapters.configuration.CapturedNodes;
 import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.sql.SqlSession;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
@@ -78,6 +82,12 @@ public final class PostgresqlCapturer implements ClusterCapturer {
             .forEach(unsupported::add);
       }
     }
+    unsupported.addAll(listUnmatchedQuorums(primary, standbys, patroni));
+    List<String> unreproduced = new ArrayList<>();
+    servers.forEach(server -> unreproduced.addAll(server.listUnreproducedFacts()));
+    if (patroni != null) {
+      unreproduced.addAll(patroni.listUnreproducedFacts(servers));
+    }
     return new Report(
         servers.stream().map(server -> describeNode(server, patroni)).toList(),
         listOutsidePeers(servers, outsideSenders, patroni),
@@ -86,7 +96,23 @@ public final class PostgresqlCapturer implements ClusterCapturer {
                 found ->
                     new ClusterCapture.ScopedSetting(found.scope(), found.name(), found.value()))
             .toList(),
-        unsupported);
+        unsupported,
+        unreproduced,
+        servers.stream().flatMap(server -> server.listTmpfsSettings().stream()).toList());
+  }
+
+  /** A trial would give the names that match no standby to its standbys without a name. */
+  private static List<String> listUnmatchedQuorums(
+      CapturedServer primary, List<CapturedServer> standbys, @Nullable PatroniCapture patroni) {
+    StandbyNames names = primary.getAwaitedNames();
+    long matchCount =
+        standbys.stream().filter(standby -> names.matchesStandby(standby.getStandbyName())).count();
+    return matchCount >= names.count() || (patroni != null && patroni.isSynchronous())
+        ? List.of()
+        : List.of(
+            "synchronous_standby_names of %s waits for %s, but matches %d of the captured ones"
+                .formatted(
+                    primary.address(), Numbers.formatCount(names.count(), "standby"), matchCount));
   }
 
   private static List<CapturedServer> queryServers(AdapterContext context) throws IOException {
@@ -107,7 +133,9 @@ public final class PostgresqlCapturer implements ClusterCapturer {
   private static ClusterCapture.Node describeNode(
       CapturedServer server, @Nullable PatroniCapture patroni) {
     Map<String, String> parameters = server.selectParameters();
-    if (patroni != null && patroni.isSynchronous()) {
+    if (patroni != null
+        && patroni.isSynchronous()
+        && !server.isOverriding(ServerParameters.STANDBY_NAMES)) {
       // Patroni writes it for each primary.
       parameters.remove(ServerParameters.STANDBY_NAMES);
     }
@@ -118,46 +146,83 @@ public final class PostgresqlCapturer implements ClusterCapturer {
             .map(entry -> ServerParameters.formatLine(entry.getKey(), entry.getValue()).strip())
             .toList(),
         patroni == null ? List.of() : patroni.formatFile(server),
-        server.parameters().keySet().stream()
-            .filter(name -> !parameters.containsKey(name))
-            .toList());
+        server.listOmittedNames(parameters.keySet()),
+        server.selectOrigins(parameters.keySet()));
   }
 
+  /**
+   * What streams from a standby confirms commits after that standby's promotion.
+   *
+   * @param outsideSenders the primary's senders that belong to no captured standby
+   */
   private static List<ClusterCapture.Peer> listOutsidePeers(
       List<CapturedServer> servers,
-      List<CapturedServer.Sender> senders,
+      List<CapturedServer.Sender> outsideSenders,
       @Nullable PatroniCapture patroni) {
     List<ClusterCapture.Peer> peers = new ArrayList<>();
-    for (CapturedServer.Sender sender : senders) {
-      peers.add(
-          new ClusterCapture.Peer(
-              (sender.replaysLog() ? "the standby " : "the log receiver ") + sender.name(),
-              mayConfirmCommits(sender.name(), servers, patroni)));
+    Set<String> nodeSlots = listNodeSlots(servers, patroni);
+    for (CapturedServer server : servers) {
+      String upstream = server.primary() ? "" : " of " + server.address();
+      for (CapturedServer.Sender sender : server.primary() ? outsideSenders : server.senders()) {
+        peers.add(
+            new ClusterCapture.Peer(
+                (sender.replaysLog() ? "the standby " : "the log receiver ")
+                    + sender.name()
+                    + upstream,
+                mayConfirmCommits(sender.name(), servers, patroni)));
+      }
+      for (String slot : server.inactiveSlots()) {
+        if (!nodeSlots.contains(slot)) {
+          peers.add(
+              new ClusterCapture.Peer(
+                  "the disconnected consumer of slot " + slot + upstream,
+                  maySelectUnknownName(servers, patroni)));
+        }
+      }
     }
-    for (String slot : servers.get(0).inactiveSlots()) {
-      boolean selectable =
-          (patroni == null || !patroni.isSynchronous())
-              && servers.stream().anyMatch(server -> findOpenName(server, servers).isPresent());
-      peers.add(new ClusterCapture.Peer("the disconnected consumer of slot " + slot, selectable));
+    if (patroni != null) {
+      for (String member : patroni.listOtherMembers(servers)) {
+        peers.add(
+            new ClusterCapture.Peer(
+                "the Patroni member " + member, mayConfirmCommits(member, servers, patroni)));
+      }
     }
     return peers;
   }
 
-  /** Synchronous mode selects any of Patroni's members. */
+  /** A node may keep a slot for each other node, to be used after its promotion. */
+  private static Set<String> listNodeSlots(
+      List<CapturedServer> servers, @Nullable PatroniCapture patroni) {
+    return servers.stream()
+        .flatMap(
+            server ->
+                Stream.of(
+                    server.getValue("primary_slot_name"),
+                    patroni == null ? server.getStandbyName() : patroni.getMemberName(server)))
+        .map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[-.]", "_"))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Synchronous mode selects any of Patroni's members, and strict mode falls back to a wildcard.
+   */
   private static boolean mayConfirmCommits(
       String name, List<CapturedServer> servers, @Nullable PatroniCapture patroni) {
     return (patroni != null && patroni.isSynchronous())
-        ? patroni.members().findValuesAsText("name").contains(name)
+        ? patroni.isStrict() || patroni.members().findValuesAsText("name").contains(name)
         : servers.stream().anyMatch(server -> server.getAwaitedNames().matchesStandby(name));
   }
 
-  /** Returns a wildcard or a name of no node, either of which an unknown peer may match. */
-  private static Optional<String> findOpenName(
-      CapturedServer server, List<CapturedServer> servers) {
-    return server.getAwaitedNames().names().stream()
-        .filter(
-            name ->
-                servers.stream().noneMatch(node -> node.getStandbyName().equalsIgnoreCase(name)))
-        .findFirst();
+  /** An unknown peer may match a wildcard, or a name of no node. */
+  private static boolean maySelectUnknownName(
+      List<CapturedServer> servers, @Nullable PatroniCapture patroni) {
+    return (patroni != null && patroni.isSynchronous())
+        ? patroni.isStrict()
+        : servers.stream()
+            .flatMap(server -> server.getAwaitedNames().names().stream())
+            .anyMatch(
+                name ->
+                    servers.stream()
+                        .noneMatch(node -> node.getStandbyName().equalsIgnoreCase(name)));
   }
 }

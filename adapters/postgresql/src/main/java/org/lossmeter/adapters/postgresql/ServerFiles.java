@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.ConfigurationFiles;
@@ -15,23 +16,24 @@ import org.lossmeter.settings.ConfigurationFiles;
  *
  * @param altered the files of ALTER SYSTEM, which a server reads after all others
  * @param unread the names of the files that may be in a directory that cannot be read
- * @param peersKnown whether a capture shows what replicates from the server
  * @param dataDirectories the directories that may be the server's data directory, or a copy of it
  */
 record ServerFiles(
-    List<String> base,
-    List<String> altered,
-    List<String> unread,
-    List<Path> dataDirectories,
-    boolean peersKnown) {
+    List<String> base, List<String> altered, List<String> unread, List<Path> dataDirectories) {
   private static final String ALTERED_FILE = "postgresql.auto.conf";
 
   /** Adds the files that a server reads besides the {@code listed} ones. */
   static ServerFiles findFiles(ConfigurationFiles listed, @Nullable PatroniFile patroni) {
     String capturedFile = listed.findCapturedFile().orElse(null);
     if (capturedFile != null) {
-      // A capture has every value that the server's files set.
-      return new ServerFiles(List.of(), List.of(capturedFile), List.of(), List.of(), true);
+      // A capture has the values of every file that is not listed.
+      List<String> others = listed.server().subList(0, listed.server().size() - 1);
+      ServerFiles files = partitionFiles(others);
+      return new ServerFiles(
+          files.base,
+          Stream.concat(files.altered.stream(), Stream.of(capturedFile)).toList(),
+          List.of(),
+          files.dataDirectories);
     }
     List<String> base = new ArrayList<>();
     List<String> altered = new ArrayList<>();
@@ -50,7 +52,20 @@ record ServerFiles(
     if (base.isEmpty() && patroni != null) {
       findBaseFile(patroni, listed.failoverTool(), unread).ifPresent(base::add);
     }
-    return new ServerFiles(base, altered, unread, dataDirectories, false);
+    return new ServerFiles(base, altered, unread, dataDirectories);
+  }
+
+  /** Returns only the {@code listed} files. */
+  static ServerFiles partitionFiles(List<String> listed) {
+    return new ServerFiles(
+        listed.stream().filter(file -> !Path.of(file).endsWith(ALTERED_FILE)).toList(),
+        listed.stream().filter(file -> Path.of(file).endsWith(ALTERED_FILE)).toList(),
+        List.of(),
+        listed.stream()
+            .map(Path::of)
+            .filter(file -> file.endsWith(PostgresqlSetup.CONFIGURATION_FILE))
+            .map(file -> file.resolveSibling(""))
+            .toList());
   }
 
   /**
@@ -80,7 +95,7 @@ record ServerFiles(
       skipped.forEach(
           file -> SkippedAlteredFile.refuseDurabilityChange(file, allAltered, directory));
     }
-    return new ServerFiles(base, allAltered, allUnread, allDirectories, peersKnown);
+    return new ServerFiles(base, allAltered, allUnread, allDirectories);
   }
 
   ServerFiles removeAlteredFile(String file) {
@@ -88,8 +103,7 @@ record ServerFiles(
         base,
         altered.stream().filter(other -> !other.equals(file)).toList(),
         unread,
-        dataDirectories,
-        peersKnown);
+        dataDirectories);
   }
 
   /** Returns whether the server's file of ALTER SYSTEM was read, or is known not to exist. */
@@ -100,7 +114,7 @@ record ServerFiles(
   }
 
   ServerFiles removeBaseFiles() {
-    return new ServerFiles(List.of(), altered, unread, dataDirectories, peersKnown);
+    return new ServerFiles(List.of(), altered, unread, dataDirectories);
   }
 
   /**

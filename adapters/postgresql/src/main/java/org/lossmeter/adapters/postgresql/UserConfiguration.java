@@ -56,13 +56,14 @@ record UserConfiguration(
     Map<String, ServerFiles> serverFiles = new LinkedHashMap<>();
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       ConfigurationFiles files = machine.findFiles(settings, node);
-      List<String> toolFiles = files.failoverTool();
+      List<String> toolFiles = listToolFiles(settings, machine, node);
       if (!toolFiles.isEmpty() && !patroniFiles.containsKey(toolFiles)) {
         patroniFiles.put(
             toolFiles,
             PatroniFile.loadFiles(
                 toolFiles,
-                machine.findFiles(settings, Role.DATABASE.formatName(1)).failoverTool(),
+                listToolFiles(settings, machine, Role.DATABASE.formatName(1)),
+                !toolFiles.equals(machine.findListedFiles(settings, node).failoverTool()),
                 PatroniSettings.selectOverrides(settings),
                 server.queryVersionNumber(),
                 machine));
@@ -74,7 +75,7 @@ record UserConfiguration(
     serverFiles.replaceAll(
         (node, files) -> {
           ConfigurationFiles listed = machine.findFiles(settings, node);
-          PatroniFile patroni = patroniFiles.get(listed.failoverTool());
+          PatroniFile patroni = patroniFiles.get(listToolFiles(settings, machine, node));
           return listed.capture() != null
               ? files
               : files.addDataDirectory(
@@ -99,7 +100,7 @@ record UserConfiguration(
             mergeSources(
                 files,
                 contents,
-                patroniFiles.get(machine.findFiles(settings, node).failoverTool()),
+                patroniFiles.get(listToolFiles(settings, machine, node)),
                 settings);
     Set<String> unlistedFiles = new TreeSet<>();
     serverFiles.forEach(
@@ -117,6 +118,33 @@ record UserConfiguration(
         .forEach(
             user -> user.parameters.values().forEach(PostgresqlFormat.INSTANCE::checkIsolation));
     return nodes;
+  }
+
+  /** Returns what the listed server files alone set for each node, whatever a capture has. */
+  static Map<String, UserConfiguration> resolveListedFiles(
+      TrialSettings settings, LocalConfiguration machine) throws IOException {
+    ServerProgram server = ServerProgram.findProgram(machine);
+    Map<String, ServerFiles> serverFiles = new LinkedHashMap<>();
+    for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
+      serverFiles.put(
+          node, ServerFiles.partitionFiles(machine.findListedFiles(settings, node).server()));
+    }
+    Map<String, List<Parameter>> contents = new HashMap<>();
+    readFiles(server, serverFiles.values(), contents);
+    Map<String, UserConfiguration> nodes = new LinkedHashMap<>();
+    serverFiles.forEach(
+        (node, files) -> nodes.put(node, mergeSources(files, contents, null, settings)));
+    return nodes;
+  }
+
+  /** Returns the node's patroni.yml files, followed by the captured one. */
+  private static List<String> listToolFiles(
+      TrialSettings settings, LocalConfiguration machine, String node) {
+    List<String> listed = machine.findListedFiles(settings, node).failoverTool();
+    List<String> captured = machine.findFiles(settings, node).failoverTool();
+    return captured.equals(listed)
+        ? listed
+        : Stream.concat(listed.stream(), captured.stream()).toList();
   }
 
   static List<Parameter> listOverrides(TrialSettings settings) {

@@ -1,8 +1,8 @@
 """Prints, as JSON, what the installed Patroni makes of the files in the arguments.
 
 Arguments: the server's server_version_num, a JSON object that overrides keys of bootstrap.dcs,
-a JSON array with the first node's files, and this node's files, of which a later one
-overrides an earlier one. No error message quotes a file, because it may hold secrets.
+a JSON array with the first node's files, whether each node's last file is a capture, and this node's
+files, of which a later one overrides an earlier one. No error message quotes a file, because it may hold secrets.
 """
 
 import copy
@@ -40,10 +40,14 @@ def add_locations(locations, file, prefix, node):
             add_locations(locations, file, pointer, value)
 
 
-def load_files(files):
+def load_files(files, has_capture):
     content, locations = {}, {}
     for file in files:
         try:
+            if has_capture and file == files[-1]:
+                # A capture has these sections whole, so a key that it lacks is not set.
+                content.pop("tags", None)
+                (content.get("bootstrap") or {}).pop("dcs", None)
             with open(file, encoding="utf-8") as stream:
                 text = stream.read()
             patch_config(content, yaml.safe_load(text))
@@ -67,9 +71,9 @@ def get_normalized_value(content, pointer, default=None):
     return str(content).lower() if switch is None else switch
 
 
-def adopt_dynamic_section(content, locations, first_files):
+def adopt_dynamic_section(content, locations, first_files, has_capture):
     """Replaces bootstrap.dcs with that of the first node, which stores it in etcd for all."""
-    first_content, first_locations = load_files(first_files)
+    first_content, first_locations = load_files(first_files, has_capture)
     for pointer in [key for key in locations if key.startswith(DYNAMIC_SECTION)]:
         location = locations.pop(pointer)
         default = DURABILITY_DEFAULTS.get(os.path.basename(pointer))
@@ -111,10 +115,10 @@ def list_enabled_tags(tags, locations):
     return enabled
 
 
-def resolve_files(version, overrides, first_files, files):
-    content, locations = load_files(files)
+def resolve_files(version, overrides, first_files, has_capture, files):
+    content, locations = load_files(files, has_capture)
     if first_files and first_files != files:
-        adopt_dynamic_section(content, locations, first_files)
+        adopt_dynamic_section(content, locations, first_files, has_capture)
     if overrides:
         patch_config(content, {"bootstrap": {"dcs": overrides}})
         locations.update({f"/bootstrap/dcs/{name}": "database.settings" for name in overrides})
@@ -141,7 +145,7 @@ def resolve_files(version, overrides, first_files, files):
 
 logging.disable(logging.CRITICAL)
 try:
-    result = resolve_files(int(sys.argv[1]), json.loads(sys.argv[2]), json.loads(sys.argv[3]), sys.argv[4:])
+    result = resolve_files(*map(json.loads, sys.argv[1:5]), sys.argv[5:])
     print(json.dumps(result, default=str))
 except Exception as failure:
-    sys.exit(f"Patroni cannot load {', '.join(sys.argv[4:])}: {type(failure).__name__}")
+    sys.exit(f"Patroni cannot load {', '.join(sys.argv[5:])}: {type(failure).__name__}")

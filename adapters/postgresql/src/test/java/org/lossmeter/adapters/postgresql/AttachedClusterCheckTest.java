@@ -78,6 +78,21 @@ class AttachedClusterCheckTest {
   }
 
   @Test
+  void reportsAServerDefaultThatTheAccountsOwnSettingHides() throws Exception {
+    try (Connection connection = connectAsSuperuser()) {
+      new SqlSession(connection)
+          .executeStatement("ALTER ROLE " + login.user() + " SET synchronous_commit = on");
+    }
+
+    try (PostgresqlObserver observer =
+        new PostgresqlObserver(cluster.createAttachedContext(login))) {
+      assertThat(observer.describeServer(NODE_1).commitOverrides())
+          .map(CommitOverride::value)
+          .containsExactly("unknown");
+    }
+  }
+
+  @Test
   void dropsOnlyTheTableOfItsAttempt() throws IOException {
     ProbeDataCleaner cleaner = (ProbeDataCleaner) cluster.attachCluster(login, "load.clients=4");
     assertThat(queryText(TABLE_COUNT)).isEqualTo("1");

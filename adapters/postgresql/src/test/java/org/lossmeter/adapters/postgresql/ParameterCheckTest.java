@@ -65,7 +65,7 @@ class ParameterCheckTest {
                     directory.resolve("a.yml"), "tags: {nosync: true, nofailover: false, rack: a}")
                 .toString());
     ObjectNode running = Json.getMapper().createObjectNode();
-    PatroniFile file = PatroniFile.loadFiles(files, files, running, 150000, machine);
+    PatroniFile file = PatroniFile.loadFiles(files, files, false, running, 150000, machine);
 
     assertThatThrownBy(() -> file.confirmTags(running)).hasMessageContaining("tags.nosync is true");
     file.confirmTags(running.put("nosync", true));
@@ -83,7 +83,7 @@ class ParameterCheckTest {
             Files.writeString(directory.resolve("a.yml"), "bootstrap: {dcs: {failsafe_mode: true}}")
                 .toString());
     ObjectNode running = Json.getMapper().createObjectNode();
-    PatroniFile file = PatroniFile.loadFiles(files, files, running, 150000, machine);
+    PatroniFile file = PatroniFile.loadFiles(files, files, false, running, 150000, machine);
     TrialSettings settings = SettingsLoader.load(null, List.of(), 2);
     file.confirmDynamicSection(settings, running.put("failsafe_mode", true));
 

@@ -3,10 +3,12 @@ package org.lossmeter.adapters.postgresql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.adapter.ClusterCapturer;
 import org.lossmeter.adapters.postgresql.CapturedServer.Sender;
+import org.lossmeter.settings.ClusterCapture;
 
 /** Every standby has the default name, which the primary's senders cannot tell apart. */
 class PostgresqlCapturerTest {
@@ -21,7 +23,10 @@ class PostgresqlCapturerTest {
             createServer("c", false, true, new Sender("walreceiver", false)));
 
     assertThat(report.unsupported()).isEmpty();
-    assertThat(report.outsidePeers()).isEmpty();
+    assertThat(report.outsidePeers())
+        .containsExactly(
+            new ClusterCapture.Peer("the standby reporting of b", false),
+            new ClusterCapture.Peer("the log receiver walreceiver of c", false));
   }
 
   @Test
@@ -54,7 +59,11 @@ class PostgresqlCapturerTest {
         primary,
         streaming,
         false,
+        false,
         new TreeMap<>(),
+        Map.of(),
+        List.of(),
+        Map.of(),
         List.of(senders),
         List.of(),
         List.of());

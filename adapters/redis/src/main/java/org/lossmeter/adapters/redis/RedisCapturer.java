@@ -4,9 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterCapturer;
@@ -23,17 +20,6 @@ import org.lossmeter.settings.Role;
 /** Captures a Redis or Valkey cluster, and its Sentinels' settings if one is named. */
 public final class RedisCapturer implements ClusterCapturer {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
-  /** {@code parameters} may hold secrets. */
-  private record Server(
-      String address,
-      String version,
-      String runId,
-      boolean primary,
-      boolean linkUp,
-      String replicationId,
-      long replicaCount,
-      Map<String, String> parameters) {}
 
   @Override
   public List<String> listTypes() {
@@ -57,24 +43,42 @@ public final class RedisCapturer implements ClusterCapturer {
   @Override
   public Report captureCluster(AdapterContext context, @Nullable ToolAccess tool)
       throws IOException {
-    List<Server> servers = queryServers(context);
-    Server primary = servers.get(0);
-    List<String> sentinelLines =
-        tool == null ? List.of() : SentinelCapture.queryLines(tool, primary.runId(), TIMEOUT);
-    long outsideCount = primary.replicaCount() - (servers.size() - 1);
+    List<CapturedServer> servers = queryServers(context);
+    return describeCluster(
+        servers,
+        tool == null ? null : SentinelCapture.queryGroup(tool, servers.get(0).runId(), TIMEOUT));
+  }
+
+  /** {@code servers} starts with the primary. */
+  static Report describeCluster(List<CapturedServer> servers, @Nullable SentinelCapture sentinel) {
+    CapturedServer primary = servers.get(0);
+    List<CapturedServer> replicas = servers.subList(1, servers.size());
     List<String> unsupported = new ArrayList<>();
-    for (Server server : servers) {
-      if (!server.primary()
-          && !(server.linkUp() && server.replicationId().equals(primary.replicationId()))) {
+    for (CapturedServer replica : replicas) {
+      if (!replica.isReplicatingFrom(primary)) {
         unsupported.add(
             "%s does not replicate from the primary %s"
-                .formatted(server.address(), primary.address()));
-      } else if (!server.primary() && server.replicaCount() > 0) {
-        unsupported.add(server.address() + " has replicas of its own");
+                .formatted(replica.address(), primary.address()));
+      } else if (replica.countReplicas() > 0) {
+        unsupported.add(replica.address() + " has replicas of its own");
       }
     }
+    List<String> unreproduced = new ArrayList<>();
+    servers.forEach(server -> unreproduced.addAll(server.listUnreproducedFacts()));
+    // A replica of a replica has the primary's replication ID too.
+    if (primary.countReplicas() < replicas.size()
+        || replicas.stream().map(CapturedServer::getUpstream).distinct().count() > 1) {
+      unreproduced.add(
+          "the replicas differ in master_host or master_port, or connected_slaves of %s lacks one"
+              .formatted(primary.address()));
+    }
+    if (sentinel != null) {
+      unreproduced.addAll(sentinel.listUnreproducedFacts(replicas));
+    }
+    List<String> sentinelLines = sentinel == null ? List.of() : sentinel.formatLines();
+    long outsideCount = primary.countReplicas() - replicas.size();
     return new Report(
-        servers.stream().map(server -> describeNode(server, sentinelLines)).toList(),
+        servers.stream().map(server -> server.describeNode(sentinelLines)).toList(),
         outsideCount <= 0
             ? List.of()
             : List.of(
@@ -84,12 +88,17 @@ public final class RedisCapturer implements ClusterCapturer {
                         + primary.address(),
                     true)),
         List.of(),
-        unsupported);
+        unsupported,
+        unreproduced,
+        servers.stream()
+            .filter(CapturedServer::keepsLogOnTmpfs)
+            .map(server -> "dir of " + server.address())
+            .toList());
   }
 
-  private static List<Server> queryServers(AdapterContext context) throws IOException {
+  private static List<CapturedServer> queryServers(AdapterContext context) throws IOException {
     RedisConnector connector = new RedisConnector(context);
-    List<Server> servers = new ArrayList<>();
+    List<CapturedServer> servers = new ArrayList<>();
     for (ProcessPlan node : context.plan().getProcesses(Role.DATABASE)) {
       try {
         servers.add(
@@ -97,10 +106,8 @@ public final class RedisCapturer implements ClusterCapturer {
                 node.name(),
                 TIMEOUT,
                 jedis ->
-                    parseServer(
-                        node.address().toString(),
-                        ServerInfo.parseReply(jedis.info()),
-                        jedis.configGet("*"))));
+                    CapturedServer.parseReplies(
+                        node.address().toString(), jedis.info(), jedis.configGet("*"))));
       } catch (PermanentSetupException e) {
         throw new UsageException(
             "%s (%s); a capture needs an account with +info and +config|get"
@@ -108,61 +115,7 @@ public final class RedisCapturer implements ClusterCapturer {
             e);
       }
     }
-    return CapturedNodes.sortPrimaryFirst(servers, Server::primary, Server::address);
-  }
-
-  private static Server parseServer(String address, ServerInfo info, Map<String, String> parameters)
-      throws IOException {
-    boolean primary = info.getText("role").equals("master");
-    return new Server(
-        address,
-        info.getVersion(),
-        info.getText("run_id"),
-        primary,
-        !primary && info.getText("master_link_status").equals("up"),
-        info.getText("master_replid"),
-        Long.parseLong(info.getText("connected_slaves")),
-        parameters);
-  }
-
-  /** The server does not say which values are defaults, so all of them are captured. */
-  private static ClusterCapture.Node describeNode(Server server, List<String> sentinelLines) {
-    SortedMap<String, String> nameByKey = new TreeMap<>();
-    new TreeMap<>(server.parameters())
-        .keySet()
-        .forEach(name -> nameByKey.putIfAbsent(RedisFormat.INSTANCE.resolveAlias(name), name));
-    // The directive accumulates, so the user's files must not add to it.
-    List<String> lines = new ArrayList<>(List.of("save \"\""));
-    List<String> omitted = new ArrayList<>();
-    nameByKey.forEach(
-        (key, name) -> {
-          String value = server.parameters().getOrDefault(name, "");
-          if (key.equals("cluster-enabled") && value.equals("yes")) {
-            lines.add(RedisLine.of(name, value, "").text());
-          } else if (RedisFormat.INSTANCE.isIsolated(key)
-              || RedisFormat.INSTANCE.isOverridden(key, value)) {
-            omitted.add(name);
-          } else {
-            lines.addAll(formatLines(name, value));
-          }
-        });
-    return new ClusterCapture.Node(
-        server.address(), server.version(), lines, sentinelLines, omitted);
-  }
-
-  /** Redis 6 reads only one group of arguments from a line. An empty value is a default. */
-  private static List<String> formatLines(String name, String value) {
-    List<String> words = value.isEmpty() ? List.of() : List.of(value.split(" "));
-    int groupSize =
-        switch (name) {
-          case "save" -> 2;
-          case "client-output-buffer-limit" -> 4;
-          default -> words.size();
-        };
-    List<String> lines = new ArrayList<>();
-    for (int index = 0; index < words.size(); index += groupSize) {
-      lines.add(name + " " + String.join(" ", words.subList(index, index + groupSize)));
-    }
-    return lines;
+    return CapturedNodes.sortPrimaryFirst(
+        servers, CapturedServer::isPrimary, CapturedServer::address);
   }
 }

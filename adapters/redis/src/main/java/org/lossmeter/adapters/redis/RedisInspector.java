@@ -21,8 +21,10 @@ import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.AckPoint;
+import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.ReplicationSettings;
@@ -43,6 +45,8 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
     Map<Probe, Map<String, String>> resolved = new HashMap<>();
     Map<String, ServerLines> linesByNode = new LinkedHashMap<>();
     SentinelOptions sentinel = SentinelOptions.readOptions(settings, machine);
+    ClusterCapture capture = machine.findCapture(settings).orElse(null);
+    List<MissingInput> missingInputs = new ArrayList<>();
     String unsyncedOrigin = null;
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       ServerLines lines = ServerLines.readLines(settings, machine, node);
@@ -60,11 +64,19 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
         unsyncedOrigin = describeOrigin(lines, unsynced, configuration);
       }
       nodes.put(node, describeConfiguration(lines, parameters, sentinel));
+      if (capture != null) {
+        new CaptureInspection(settings, machine, capture)
+            .checkNode(node, probe.server(), parameters)
+            .ifPresent(missingInputs::add);
+      }
     }
     Path server = findServer(Role.DATABASE.formatName(1));
     List<RedisLine> sentinelLines =
-        RedisLine.readFiles(
-            machine.findFiles(settings, Role.DATABASE.formatName(1)).failoverTool());
+        CaptureInspection.readSentinelLines(settings, machine, Role.DATABASE.formatName(1));
+    // A capture lacks the Sentinels' passwords and renamed commands.
+    if (machine.findListedFiles(settings, Role.DATABASE.formatName(1)).failoverTool().isEmpty()) {
+      sentinelLines = List.of();
+    }
     RenamedCommands.refuseMissingCommands(settings, linesByNode.values(), sentinelLines);
     AccessCheck.refuseDeniedLogins(server, linesByNode, sentinelLines);
     if (!sentinelLines.isEmpty()) {
@@ -77,10 +89,11 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
         "replicaof",
         linesByNode.values().stream().map(lines -> lines.getUserValue("replicaof")).toList());
     return new ConfigurationInspection(
-        resolveReplication(unsyncedOrigin),
-        describeOrigins(unsyncedOrigin),
-        nodes,
-        sentinel.detectionTimeout());
+            resolveReplication(unsyncedOrigin),
+            describeOrigins(unsyncedOrigin),
+            nodes,
+            sentinel.detectionTimeout())
+        .withMissingInputs(missingInputs);
   }
 
   /**

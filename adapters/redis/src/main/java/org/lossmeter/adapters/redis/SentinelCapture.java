@@ -15,32 +15,48 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisException;
 
-/** Reads how a Sentinel monitors the captured primary. */
-final class SentinelCapture {
+/**
+ * How a Sentinel monitors the captured primary.
+ *
+ * @param group the primary's entry of {@code SENTINEL MASTERS}
+ * @param replicas the reply to {@code SENTINEL REPLICAS}
+ */
+record SentinelCapture(Map<String, String> group, List<Map<String, String>> replicas) {
   private static final List<String> OPTIONS =
       List.of("down-after-milliseconds", "failover-timeout", "parallel-syncs");
 
-  private SentinelCapture() {}
-
-  /** Returns the lines of a sentinel.conf for the group whose primary has {@code runId}. */
-  static List<String> queryLines(ClusterCapturer.ToolAccess tool, String runId, Duration timeout)
-      throws IOException {
-    Map<String, String> group =
-        queryGroups(tool, timeout).stream()
-            .filter(candidate -> runId.equals(candidate.get("runid")))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new UsageException(
-                        "the Sentinel of --failover-tool does not monitor the cluster's primary"));
+  /** Returns the lines of a sentinel.conf. */
+  List<String> formatLines() {
+    String name = group.getOrDefault("name", "");
+    String groupName = name.matches("[\\w.-]+") ? name : "captured";
     List<String> lines = new ArrayList<>();
-    lines.add("sentinel monitor captured omitted 6379 " + group.get("quorum"));
-    OPTIONS.forEach(option -> lines.add("sentinel " + option + " captured " + group.get(option)));
+    lines.add("sentinel monitor %s omitted 6379 %s".formatted(groupName, group.get("quorum")));
+    OPTIONS.forEach(
+        option -> lines.add("sentinel %s %s %s".formatted(option, groupName, group.get(option))));
     return lines;
   }
 
-  private static List<Map<String, String>> queryGroups(
-      ClusterCapturer.ToolAccess tool, Duration timeout) throws IOException {
+  /** A replica that Sentinel cannot promote still confirms a {@code WAIT}. */
+  List<String> listUnreproducedFacts(List<CapturedServer> capturedReplicas) {
+    List<String> facts = new ArrayList<>();
+    if (!"master".equals(group.get("flags"))) {
+      facts.add("Sentinel has the flags " + group.get("flags") + " for the primary");
+    }
+    for (CapturedServer captured : capturedReplicas) {
+      // SENTINEL REPLICAS omits a replica that is not announced.
+      if (!"no".equals(captured.parameters().get("replica-announced"))
+          && replicas.stream()
+              .filter(replica -> "slave".equals(replica.get("flags")))
+              .noneMatch(replica -> captured.runId().equals(replica.get("runid")))) {
+        facts.add("Sentinel has no connection to the replica " + captured.address());
+      }
+    }
+    return facts;
+  }
+
+  /** Reads the group whose primary has {@code runId}. */
+  static SentinelCapture queryGroup(ClusterCapturer.ToolAccess tool, String runId, Duration timeout)
+      throws IOException {
     Endpoint address = parseAddress(tool.address());
     try (Jedis jedis =
         new Jedis(
@@ -53,11 +69,19 @@ final class SentinelCapture {
       if (!tool.password().isEmpty()) {
         jedis.auth(tool.password());
       }
-      return jedis.sentinelMasters();
+      Map<String, String> group =
+          jedis.sentinelMasters().stream()
+              .filter(candidate -> runId.equals(candidate.get("runid")))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new UsageException(
+                          "the Sentinel of --failover-tool does not monitor the cluster's primary"));
+      return new SentinelCapture(group, jedis.sentinelReplicas(group.get("name")));
     } catch (JedisException e) {
       // The cause may quote the password.
       throw new IOException(
-          "cannot run SENTINEL MASTERS on %s: %s"
+          "cannot run SENTINEL MASTERS and SENTINEL REPLICAS on %s: %s"
               .formatted(address, RespErrors.removeArguments(String.valueOf(e.getMessage()))));
     }
   }

@@ -57,7 +57,7 @@ record SentinelOptions(
       throws IOException {
     List<List<String>> files =
         settings.describeTopology().listNames(Role.DATABASE).stream()
-            .map(node -> machine.findFiles(settings, node).failoverTool())
+            .map(node -> machine.findListedFiles(settings, node).failoverTool())
             .distinct()
             .toList();
     if (files.size() > 1) {
@@ -65,10 +65,12 @@ record SentinelOptions(
           "a sentinel.conf applies to all Sentinels; move failover_tool out of nodes");
     }
     int sentinelCount = settings.countProcesses(Role.FAILOVER_MANAGER);
+    String firstNode = Role.DATABASE.formatName(1);
     SentinelOptions options =
-        files.get(0).isEmpty()
+        machine.findFiles(settings, firstNode).failoverTool().isEmpty()
             ? createDefaults(settings, sentinelCount)
-            : parseLines(RedisLine.readFiles(files.get(0)), sentinelCount);
+            : parseLines(
+                CaptureInspection.readSentinelLines(settings, machine, firstNode), sentinelCount);
     options.requireValue(DOWN_AFTER, settings.failover().detectionTimeout());
     if (!settings.conditions().usesNamespaces()) {
       options.requireValue(FAILOVER_TIMEOUT, PROXIED_FAILOVER_TIMEOUT);

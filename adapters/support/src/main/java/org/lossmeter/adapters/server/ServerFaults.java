@@ -81,11 +81,16 @@ public final class ServerFaults {
    * Throws a {@link UsageException} that names {@code setting} if its {@code path} is on a tmpfs.
    */
   public static void refuseTmpfsPath(String setting, String path) {
-    if (path.matches("/(dev/shm|(var/)?run)(/.*)?")) {
+    if (isTmpfsPath(path)) {
       throw new UsageException(
           setting
               + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk");
     }
+  }
+
+  /** Returns whether {@code path}, which may be another machine's, is below a standard tmpfs. */
+  public static boolean isTmpfsPath(String path) {
+    return path.matches("/(dev/shm|(var/)?run)(/.*)?");
   }
 
   /** Throws a {@link UsageException} unless each node of the trial has a network namespace. */

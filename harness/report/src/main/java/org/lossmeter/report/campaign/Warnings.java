@@ -30,9 +30,10 @@ public final class Warnings {
               + String.join(", ", unknownSettings)
               + ", so it is not pooled with other campaigns");
     }
-    for (MissingInput input : view.getServers().missingInputs()) {
-      warnings.add("a yes needs a capture, or your statement in " + input.setting());
-    }
+    view.getServers().missingInputs().stream()
+        .map(MissingInput::formatRemedy)
+        .distinct()
+        .forEach(remedy -> warnings.add("a yes needs " + remedy));
     int repeatCount = profile.rows().stream().mapToInt(CampaignRow::repeatedSeeds).sum();
     if (repeatCount > 0) {
       warnings.add(

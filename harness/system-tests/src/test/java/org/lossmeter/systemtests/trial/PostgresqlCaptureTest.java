@@ -31,7 +31,7 @@ class PostgresqlCaptureTest {
     AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
     try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
       cluster.startServers();
-      writeLocalConfiguration(cluster);
+      writeLocalConfiguration(cluster, "server", "postgresql.conf");
       runSql(cluster, "CREATE ROLE monitor LOGIN");
       assertThat(startCapture().awaitExit(2).readStderr()).contains("GRANT pg_monitor TO monitor");
 
@@ -68,7 +68,7 @@ class PostgresqlCaptureTest {
         List.of("database.type=postgresql", "failover.manager=patroni"));
     try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
       cluster.startPatroni();
-      writeLocalConfiguration(cluster);
+      writeLocalConfiguration(cluster, "failover_tool", "patroni.yml");
       runSql(cluster, "CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
       cluster.patchDynamicConfiguration("{\"maximum_lag_on_failover\": 4321}");
       assertThat(startCapture().awaitExit(2).readStderr()).contains("--failover-tool");
@@ -107,17 +107,19 @@ class PostgresqlCaptureTest {
   }
 
   /** The standby is listed first, and the configuration also has the cluster's files. */
-  private void writeLocalConfiguration(DirectPostgresqlCluster cluster) throws IOException {
+  private void writeLocalConfiguration(
+      DirectPostgresqlCluster cluster, String field, String fileName) throws IOException {
     Files.writeString(
         output.resolve("local.yaml"),
         """
         clusters: {production: {nodes: ["%s", "%s"], user: monitor}}
-        configurations: {production: {capture: capture.json, server: "%s"}}
+        configurations: {production: {capture: capture.json, %s: "%s"}}
         """
             .formatted(
                 cluster.formatAddress(2),
                 cluster.formatAddress(1),
-                files.resolve("postgresql.conf")));
+                field,
+                files.resolve(fileName)));
   }
 
   private static void runSql(DirectPostgresqlCluster cluster, String sql) throws IOException {

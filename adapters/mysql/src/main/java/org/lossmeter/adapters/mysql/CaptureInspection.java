@@ -1,0 +1,205 @@
+package org.lossmeter.adapters.mysql;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.lossmeter.adapters.configuration.RestartCheck;
+import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.MissingInput;
+import org.lossmeter.settings.ClusterCapture;
+import org.lossmeter.settings.ConfigurationFiles;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationSettings;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+
+/** Finds where the servers of a trial would differ from the captured ones. */
+record CaptureInspection(
+    TrialSettings settings, LocalConfiguration machine, ClusterCapture capture) {
+  private static final Pattern ENABLED_SOURCE_FLAG =
+      Pattern.compile("rpl_semi_sync_(source|master)_enabled = \"ON\"");
+
+  /** Returns whether the failover tool gives a promoted node the captured primary's source flag. */
+  static boolean enablesFlagAtPromotion(TrialSettings settings, ConfigurationFiles files) {
+    return settings.failover().toggleSemiSync()
+        && files.capture() != null
+        && hasSourceFlag(ClusterCapture.readFile(Path.of(files.capture())).nodes().get(0));
+  }
+
+  private static boolean hasSourceFlag(ClusterCapture.Node node) {
+    return node.server().stream().anyMatch(ENABLED_SOURCE_FLAG.asMatchPredicate());
+  }
+
+  /**
+   * Reports a source flag that only the primary has, unless a setting says what a promotion does.
+   * Throws under the built-in manager, which would have to guess what the user's tool does.
+   */
+  Optional<MissingInput> checkSourceFlag(Flavor flavor) {
+    if (settings.failover().toggleSemiSync()
+        || listOverriddenNames(flavor).contains(ServerVariables.SOURCE_ENABLED)
+        || !hasSourceFlag(capture.nodes().get(0))
+        || capture.nodes().stream().skip(1).anyMatch(CaptureInspection::hasSourceFlag)) {
+      return Optional.empty();
+    }
+    if (settings.failover().hasBuiltinManager()) {
+      throw new UsageException(
+          """
+          the capture has %1$s ON only on the primary. If your failover tool enables it at a promotion, \
+          set failover.toggle_semi_sync: true. If not, a promoted node runs async, which database.settings.%1$s: OFF measures"""
+              .formatted(ServerVariables.SOURCE_ENABLED));
+    }
+    return Optional.of(
+        new MissingInput(
+            "capture",
+            "The capture has " + ServerVariables.SOURCE_ENABLED + " ON only on the primary.",
+            "failover.toggle_semi_sync: true, and a tool that enables it at a promotion"));
+  }
+
+  /** With one round, {@code rules} cover only the first primary. */
+  Optional<MissingInput> checkPromotedNodes(SemiSyncRules rules) {
+    SemiSyncRules allPrimaries =
+        new SemiSyncRules(rules.nodes(), List.copyOf(rules.nodes().keySet()));
+    ReplicationSettings replication = allPrimaries.deriveReplication(settings.replication());
+    return replication.equals(rules.deriveReplication(settings.replication()))
+        ? Optional.empty()
+        : Optional.of(
+            new MissingInput(
+                "capture",
+                allPrimaries.listDecidingVariables().stream()
+                    .map(
+                        variable ->
+                            variable.node()
+                                + ": "
+                                + rules
+                                    .getVariables(variable.node())
+                                    .describeVariable(variable.name()))
+                    .collect(
+                        Collectors.joining(
+                            "; ",
+                            "The captured cluster replicates differently after a promotion (",
+                            ").")),
+                "a fault.count of at least 2"));
+  }
+
+  List<MissingInput> checkNode(String node, ServerProgram server, ServerOptions options) {
+    ClusterCapture.Node captured =
+        capture.nodes().get(settings.describeTopology().listNames(Role.DATABASE).indexOf(node));
+    Map<String, ClusterCapture.Origin> origins =
+        captured.origins().entrySet().stream()
+            .filter(entry -> ReplicationFacts.isReplicationVariable(entry.getKey()))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    List<MissingInput> inputs = new ArrayList<>();
+    origins.keySet().stream()
+        .filter(Predicate.not(options.variables()::hasVariable))
+        .sorted()
+        .map(
+            name ->
+                new MissingInput(
+                    "capture",
+                    "%s sets %s, which is not an option of the trial's server."
+                        .formatted(captured.address(), name),
+                    "a matching program in binary_directories, or a capture without that setting"))
+        .forEach(inputs::add);
+
+    Set<String> overriddenNames = listOverriddenNames(server.flavor());
+    RestartCheck check = new RestartCheck(node, captured.address(), origins, overriddenNames);
+    ConfigurationFiles listed = machine.findListedFiles(settings, node);
+    boolean restartsWithFlag =
+        hasSourceFlag(captured)
+            && captured.origins().get(ServerVariables.SOURCE_ENABLED)
+                != ClusterCapture.Origin.RUN_TIME;
+    List<ServerOption> listedOptions = OptionFiles.readOptions(server, listed);
+    if (listed.server().isEmpty()) {
+      check.checkOrigins().ifPresent(inputs::add);
+    } else {
+      List<ServerOption> capturedOptions = readCapturedOptions(node, server);
+      List<ServerOption> fileOptions = selectRestartOptions(server, listedOptions, capturedOptions);
+      ServerVariables restarted = server.resolveVariables(fileOptions);
+      OptionIsolation isolation = new OptionIsolation(server);
+      check
+          .compareFiles(
+              fileOptions.stream()
+                  .map(option -> isolation.expandName(option).getVariableName())
+                  .filter(ReplicationFacts::isReplicationVariable)
+                  .collect(Collectors.toSet()),
+              selectValues(server.resolveVariables(capturedOptions)),
+              selectValues(restarted))
+          .ifPresent(inputs::add);
+      if (captured.origins().get(ServerVariables.SOURCE_ENABLED)
+          != ClusterCapture.Origin.OVERRIDE) {
+        restartsWithFlag = restarted.isEnabled(ServerVariables.SOURCE_ENABLED);
+      }
+    }
+
+    if (captured.omitted().contains("init_file")
+        && ServerOption.findLast(listedOptions, "init_file").isEmpty()) {
+      inputs.add(
+          new MissingInput(
+              "server",
+              "%s (%s) runs an init_file at each start, which may change replication."
+                  .formatted(node, captured.address()),
+              "that node's files in server, beside the capture"));
+    }
+    // A failover tool sets the flag again before it makes a read-only node writable.
+    if (options.variables().isEnabled(ServerVariables.SOURCE_ENABLED)
+        && options.restartsWritable()
+        && !restartsWithFlag
+        && !overriddenNames.contains(ServerVariables.SOURCE_ENABLED)) {
+      inputs.add(
+          new MissingInput(
+              "server",
+              "As a primary, %s (%s) may restart writable and without %s."
+                  .formatted(
+                      node,
+                      captured.address(),
+                      options.variables().getServerName(ServerVariables.SOURCE_ENABLED)),
+              "that node's files in server, with that flag or read_only enabled"));
+    }
+    return inputs;
+  }
+
+  private List<ServerOption> readCapturedOptions(String node, ServerProgram server) {
+    ConfigurationFiles files = machine.findFiles(settings, node);
+    return new OptionIsolation(server)
+        .isolateOptions(
+            OptionFiles.readOptions(
+                server,
+                files
+                    .withServer(List.of(files.findCapturedFile().orElseThrow()))
+                    .withGroupSuffix(null)));
+  }
+
+  /** An installed plug-in is loaded at each start, whether or not the files name it. */
+  private static List<ServerOption> selectRestartOptions(
+      ServerProgram server, List<ServerOption> listedOptions, List<ServerOption> capturedOptions) {
+    OptionIsolation isolation = new OptionIsolation(server);
+    List<ServerOption> options = new ArrayList<>(listedOptions);
+    options.addAll(
+        StartupSql.listAssignedOptions(listedOptions.stream().map(isolation::expandName).toList()));
+    return Stream.concat(
+            isolation.isolateOptions(options).stream(),
+            capturedOptions.stream().filter(PluginLists::isPluginList))
+        .toList();
+  }
+
+  /** The binary log's name is a path. */
+  private static Map<String, String> selectValues(ServerVariables variables) {
+    return variables
+        .withValue("log_bin", variables.getText("log_bin").equals("OFF") ? "OFF" : "ON")
+        .values();
+  }
+
+  private Set<String> listOverriddenNames(Flavor flavor) {
+    return new SettingsOptions(settings, flavor)
+        .listServerSettings().stream()
+            .map(ServerOption::getVariableName)
+            .collect(Collectors.toSet());
+  }
+}

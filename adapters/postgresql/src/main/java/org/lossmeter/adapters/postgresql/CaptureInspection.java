@@ -1,0 +1,99 @@
+package org.lossmeter.adapters.postgresql;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.lossmeter.adapters.configuration.RestartCheck;
+import org.lossmeter.recording.observation.MissingInput;
+import org.lossmeter.settings.ClusterCapture;
+import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+
+/** Finds the captured parameters that a restart or a reload of the user's servers would change. */
+record CaptureInspection(
+    TrialSettings settings,
+    LocalConfiguration machine,
+    ServerProgram server,
+    ClusterCapture capture) {
+  /** Is empty without a capture. */
+  static List<MissingInput> listMissingInputs(
+      TrialSettings settings,
+      LocalConfiguration machine,
+      ServerProgram server,
+      List<NodeConfiguration> nodes)
+      throws IOException {
+    ClusterCapture capture = machine.findCapture(settings).orElse(null);
+    if (capture == null) {
+      return List.of();
+    }
+    CaptureInspection inspection = new CaptureInspection(settings, machine, server, capture);
+    Map<String, UserConfiguration> listed = UserConfiguration.resolveListedFiles(settings, machine);
+    return nodes.stream()
+        .flatMap(
+            node ->
+                inspection.checkNode(node, Objects.requireNonNull(listed.get(node.name))).stream())
+        .toList();
+  }
+
+  /** {@code listed} has the node's server files without the capture. */
+  private Optional<MissingInput> checkNode(NodeConfiguration node, UserConfiguration listed) {
+    ClusterCapture.Node captured =
+        capture
+            .nodes()
+            .get(settings.describeTopology().listNames(Role.DATABASE).indexOf(node.name));
+    Map<String, ClusterCapture.Origin> origins = new HashMap<>(captured.origins());
+    if (listed.files().base().isEmpty()) {
+      // No listed file contradicts these values.
+      origins.values().removeIf(origin -> origin == ClusterCapture.Origin.FILE);
+    }
+    Map<String, String> fileValues = new HashMap<>();
+    for (Parameter parameter : listed.serverParameters()) {
+      if (ReplicationFacts.isReplicationParameter(parameter.name())) {
+        fileValues.put(parameter.name(), server.evaluateParameter(parameter));
+        // ALTER SYSTEM has no effect until a reload.
+        if (listed.files().altered().stream().anyMatch(file -> isFrom(parameter, file))) {
+          origins.put(parameter.name(), ClusterCapture.Origin.FILE);
+        }
+      }
+    }
+    PatroniFile patroni = node.user.patroni();
+    if (patroni != null) {
+      for (Parameter parameter : patroni.listParameters()) {
+        // Patroni ignores a node's own value of a parameter that must be equal on all nodes.
+        if (patroni.content().at(PatroniFile.PARAMETER_SECTION).has(parameter.name())
+            && !PatroniConfiguration.isClusterParameter(parameter.name())
+            && !PatroniConfiguration.isCommandLineOption(parameter.name())
+            && ReplicationFacts.isReplicationParameter(parameter.name())) {
+          fileValues.put(parameter.name(), server.evaluateParameter(parameter));
+          origins.put(parameter.name(), ClusterCapture.Origin.FILE);
+        }
+      }
+    }
+
+    String capturedFile = machine.findFiles(settings, node.name).findCapturedFile().orElseThrow();
+    Map<String, String> capturedValues =
+        node.user.serverParameters().stream()
+            .filter(parameter -> isFrom(parameter, capturedFile))
+            .collect(Collectors.toMap(Parameter::name, Parameter::value));
+    Set<String> overriddenNames = new HashSet<>();
+    UserConfiguration.listOverrides(settings)
+        .forEach(parameter -> overriddenNames.add(parameter.name()));
+    if (patroni != null && new PatroniSettings(patroni.dynamic()).isSynchronous()) {
+      overriddenNames.add(ServerParameters.STANDBY_NAMES);
+    }
+    return new RestartCheck(node.name, captured.address(), origins, overriddenNames)
+        .compareFiles(fileValues.keySet(), capturedValues, fileValues);
+  }
+
+  private static boolean isFrom(Parameter parameter, String file) {
+    return parameter.location().startsWith(Path.of(file).getFileName() + ",");
+  }
+}

@@ -1,0 +1,13 @@
+# A MariaDB capture omitted `init-rpl-role`
+
+**Found by** an independent tester (a model) of the real servers.
+
+**Symptom.** With `init-rpl-role = SLAVE`, crash recovery rolled back an acknowledged commit. `crash-restart` on the capture gave `zero_loss`.
+
+**Cause.** The option is no variable.
+
+**Fix.** The capture derives it from the status `Rpl_status`, and `debug-no-sync` from `Syncs`. Trials run both.
+
+**Cost.** None.
+
+**Test.** The MySQL adapter's `CapturedFactsTest.optionsWithoutAnOriginAreCaptured`.
