@@ -50,9 +50,12 @@ public record ClusterCapture(
     /** The server read it from its configuration files. */
     @JsonProperty("file")
     FILE,
-    /** It overrides those files at each start, as the command line or a persisted setting does. */
+    /** It overrides those files at each start, as the command line does. */
     @JsonProperty("override")
     OVERRIDE,
+    /** It overrides them from a file of the server's own, which may have changed since. */
+    @JsonProperty("persisted")
+    PERSISTED,
     /** It was set at run time, or the server does not report its origin. */
     @JsonProperty("run_time")
     RUN_TIME

@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +24,6 @@ record CaptureInspection(
     TrialSettings settings, LocalConfiguration machine, ClusterCapture capture) {
   private static final Pattern ENABLED_SOURCE_FLAG =
       Pattern.compile("rpl_semi_sync_(source|master)_enabled = \"ON\"");
-
-  /** Returns whether the failover tool gives a promoted node the captured primary's source flag. */
-  static boolean enablesFlagAtPromotion(TrialSettings settings, ConfigurationFiles files) {
-    return settings.failover().toggleSemiSync()
-        && files.capture() != null
-        && hasSourceFlag(ClusterCapture.readFile(Path.of(files.capture())).nodes().get(0));
-  }
 
   private static boolean hasSourceFlag(ClusterCapture.Node node) {
     return node.server().stream().anyMatch(ENABLED_SOURCE_FLAG.asMatchPredicate());
@@ -93,7 +85,7 @@ record CaptureInspection(
         capture.nodes().get(settings.describeTopology().listNames(Role.DATABASE).indexOf(node));
     Map<String, ClusterCapture.Origin> origins =
         captured.origins().entrySet().stream()
-            .filter(entry -> ReplicationFacts.isReplicationVariable(entry.getKey()))
+            .filter(entry -> !entry.getKey().equals(ServerVariables.SOURCE_ENABLED))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     List<MissingInput> inputs = new ArrayList<>();
     origins.keySet().stream()

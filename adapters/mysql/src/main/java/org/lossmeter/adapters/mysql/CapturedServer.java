@@ -42,12 +42,12 @@ record CapturedServer(
       Pattern.compile(
           "gtid_(purged|executed|\\w+_(pos|state))|sql_replica_skip_counter|\\w+_(now|abort)");
 
-  private static final Pattern OVERRIDING_ORIGIN = Pattern.compile("COMMAND.LINE|PERSISTED");
+  private static final Pattern OVERRIDING_ORIGIN = Pattern.compile("COMMAND.LINE");
 
   /** The servers report the origin of a default for these, whatever an option sets. */
   private static final Pattern UNTRACKED_NAME =
       Pattern.compile(
-          "default_(tmp_)?storage_engine|(tx|transaction)_isolation|time_zone|autocommit"
+          "(default|default_tmp|enforce)_storage_engine|(tx|transaction)_isolation|time_zone|autocommit"
               + "|(character_set|collation)_server|lc_time_names|replica_parallel_mode");
 
   private static final Map<String, String> OPTION_BY_VARIABLE =
@@ -115,7 +115,10 @@ record CapturedServer(
                   ? persisted.getText(name)
                   : variables.getText(name)));
       if (ReplicationFacts.isReplicationVariable(name)
-          || name.equals(ServerVariables.SOURCE_ENABLED)) {
+          || name.equals(ServerVariables.SOURCE_ENABLED)
+          || (name.matches("(super_)?read_only")
+              && variables.isEnabled(name)
+              && !persisted.hasVariable(name))) {
         findOrigin(name).ifPresent(origin -> originByName.put(name, origin));
       }
     }
@@ -248,7 +251,8 @@ record CapturedServer(
     if (isPersisted(name) || OVERRIDING_ORIGIN.matcher(origin).matches()) {
       return Optional.of(ClusterCapture.Origin.OVERRIDE);
     }
-    if (RUN_TIME_ORIGIN.matcher(origin).matches()) {
+    // RESET PERSIST leaves a variable's value and origin until the next start.
+    if (RUN_TIME_ORIGIN.matcher(origin).matches() || origin.equals("PERSISTED")) {
       return Optional.of(ClusterCapture.Origin.RUN_TIME);
     }
     return DEFAULT_ORIGIN.matcher(origin).matches()

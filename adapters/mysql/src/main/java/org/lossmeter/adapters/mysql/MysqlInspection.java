@@ -47,7 +47,9 @@ final class MysqlInspection {
               .computeIfAbsent(server, unused -> new HashMap<>())
               .computeIfAbsent(
                   machine.findFiles(settings, node),
-                  files -> OptionResolver.resolveOptions(settings, server, files));
+                  files ->
+                      OptionResolver.resolveOptions(
+                          settings, server, files, machine.findFiles(settings, nodes.get(0))));
         };
     Map<String, ServerVariables> variables = new TreeMap<>();
     Map<String, ConfigurationObservation> observations = new TreeMap<>();

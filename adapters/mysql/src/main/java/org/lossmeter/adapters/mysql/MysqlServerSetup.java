@@ -18,8 +18,10 @@ import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.server.ServerRecovery;
 import org.lossmeter.adapters.server.ServerSetup;
 import org.lossmeter.recording.observation.RestoreObservation;
+import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
 /** Creates a node's data directory and option file. No system-wide option file is read. */
@@ -48,11 +50,13 @@ final class MysqlServerSetup implements ServerSetup {
     Path server = ServerPrograms.findProgram(node, flavor.getServerProgram());
     if (!Files.exists(directory.resolveLocalPath(OPTION_FILE))) {
       TrialSettings settings = node.plan().settings();
+      LocalConfiguration machine = ServerPrograms.loadConfiguration(node);
       ServerOptions options =
           OptionResolver.resolveOptions(
               settings,
               new ServerProgram(server, flavor),
-              ServerPrograms.loadConfiguration(node).findFiles(settings, node.name()));
+              machine.findFiles(settings, node.name()),
+              machine.findFiles(settings, Role.DATABASE.formatName(1)));
       installServer(node, directory, options);
       String script = NodeSchema.formatInitScript(node.plan());
       directory.writeFile(

@@ -45,9 +45,16 @@ final class OptionResolver {
     isolation = new OptionIsolation(server);
   }
 
-  /** Throws a {@link UsageException} if the server or lossmeter cannot run the options. */
+  /**
+   * Throws a {@link UsageException} if the server or lossmeter cannot run the options.
+   *
+   * @param primaryFiles the files of the first primary
+   */
   static ServerOptions resolveOptions(
-      TrialSettings settings, ServerProgram server, ConfigurationFiles files) {
+      TrialSettings settings,
+      ServerProgram server,
+      ConfigurationFiles files,
+      ConfigurationFiles primaryFiles) {
     OptionResolver resolver = new OptionResolver(settings, server);
     List<ServerOption> serverSettings =
         new SettingsOptions(settings, server.flavor()).listServerSettings();
@@ -55,6 +62,9 @@ final class OptionResolver {
     boolean hasFiles = settings.database().configuration() != null;
     if (hasFiles) {
       fileOptions = resolver.addFiles(files);
+      if (settings.failover().toggleSemiSync() && !files.equals(primaryFiles)) {
+        resolver.adoptSourceFlag(primaryFiles);
+      }
     } else {
       resolver.addDefaults(serverSettings);
     }
@@ -157,15 +167,24 @@ final class OptionResolver {
         .forEach(
             source ->
                 ReplicationFilters.of(source, flavor, variables).requireReplicated(files.schema()));
-    if (CaptureInspection.enablesFlagAtPromotion(settings, files)
-        && variables.getText(ServerVariables.SOURCE_ENABLED).equals("OFF")) {
+    return expanded;
+  }
+
+  /** A replica's files show its role, and the tool gives it the primary's flag at a promotion. */
+  private void adoptSourceFlag(ConfigurationFiles primaryFiles) {
+    ServerVariables variables = server.resolveVariables(options);
+    if (!variables.getText(ServerVariables.SOURCE_ENABLED).equals("OFF")) {
+      return;
+    }
+    OptionResolver primary = new OptionResolver(settings, server);
+    primary.addFiles(primaryFiles);
+    if (server.resolveVariables(primary.options).isEnabled(ServerVariables.SOURCE_ENABLED)) {
       addUserOption(
           new ServerOption(
               variables.getServerName(ServerVariables.SOURCE_ENABLED),
               "ON",
               "failover.toggle_semi_sync"));
     }
-    return expanded;
   }
 
   private static void refuseClusterPlugin(List<ServerOption> fileOptions, ClusterPlugin plugin) {

@@ -147,11 +147,14 @@ class CapturedFactsTest {
     primary.setVariable("sync_binlog", "1", "DYNAMIC");
     primary.persisted.put("sync_binlog", "1");
     replica.persisted.put("sync_binlog", "0");
+    nodes.get(2).setVariable("sync_binlog", "1", "PERSISTED");
 
     Report report = describeCluster();
 
     assertThat(report.nodes().get(0).origins())
         .containsEntry("sync_binlog", ClusterCapture.Origin.OVERRIDE);
+    assertThat(report.nodes().get(2).origins())
+        .containsEntry("sync_binlog", ClusterCapture.Origin.RUN_TIME);
     assertThat(report.unreproduced())
         .singleElement()
         .asString()
@@ -227,15 +230,43 @@ class CapturedFactsTest {
 
   @Tag("extended")
   @Test
+  void promotionEnablesAFlagThatOnlyThePrimarysFileHas() throws IOException {
+    Files.writeString(directory.resolve("my.cnf"), FILE);
+    Files.writeString(directory.resolve("primary.cnf"), "[mysqld]\n" + FLAG + " = ON");
+    Path file =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            "configurations: {own: {server: my.cnf, nodes: {database-1: {server: primary.cnf}}}}");
+    TrialSettings settings =
+        SettingsLoader.load(
+            null,
+            List.of(
+                "database.type=mariadb",
+                "database.configuration=own",
+                "failover.toggle_semi_sync=true",
+                "fault.count=2"),
+            2);
+
+    assertThat(
+            Adapters.inspectConfiguration(settings, LocalConfiguration.load(file))
+                .replication()
+                .mode())
+        .isEqualTo(ReplicationMode.SEMI_SYNC);
+  }
+
+  @Tag("extended")
+  @Test
   void valuesThatARestartChangesRuleOutAYes() throws IOException {
     replica.setVariable("sync_relay_log", "1", "SQL");
     replica.setVariable("later_relay_quorum", "2", "CONFIG");
+    nodes.get(2).setVariable("read_only", "ON", "CONFIG");
 
     assertThat(listRequirements(inspectWithFile(FILE.replace("read_only", ""), "")))
         .anyMatch(
             text ->
                 text.contains("database-2 (b) changes")
                     && text.contains("sync_relay_log from \"1\" to \"10000\""))
+        .anyMatch(text -> text.contains("database-3 (c) changes read_only"))
         .anyMatch(text -> text.contains("b sets later_relay_quorum, which is not an option"))
         .anyMatch(text -> text.contains("database-1 (a) may restart writable and without " + FLAG));
     assertThat(listRequirements(inspectConfiguration("", "failover.toggle_semi_sync=true")))

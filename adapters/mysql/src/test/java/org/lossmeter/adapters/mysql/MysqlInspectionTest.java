@@ -620,7 +620,11 @@ class MysqlInspectionTest {
             ServerPrograms.findProgram("mysql", machine, "mysqld"), new MysqlFlavor());
 
     ServerOptions options =
-        OptionResolver.resolveOptions(settings, server, machine.findFiles(settings, NODE_1));
+        OptionResolver.resolveOptions(
+            settings,
+            server,
+            machine.findFiles(settings, NODE_1),
+            machine.findFiles(settings, NODE_1));
 
     assertThat(options.variables().values())
         .containsEntry("read_only", "ON")

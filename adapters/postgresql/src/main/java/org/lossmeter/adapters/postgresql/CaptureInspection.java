@@ -50,9 +50,14 @@ record CaptureInspection(
             .nodes()
             .get(settings.describeTopology().listNames(Role.DATABASE).indexOf(node.name));
     Map<String, ClusterCapture.Origin> origins = new HashMap<>(captured.origins());
+    // No file contradicts these values.
     if (listed.files().base().isEmpty()) {
-      // No listed file contradicts these values.
       origins.values().removeIf(origin -> origin == ClusterCapture.Origin.FILE);
+    }
+    if (listed.files().altered().isEmpty()) {
+      origins.replaceAll(
+          (name, origin) ->
+              origin == ClusterCapture.Origin.PERSISTED ? ClusterCapture.Origin.OVERRIDE : origin);
     }
     Map<String, String> fileValues = new HashMap<>();
     for (Parameter parameter : listed.serverParameters()) {

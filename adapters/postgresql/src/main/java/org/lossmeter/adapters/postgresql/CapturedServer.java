@@ -1,5 +1,7 @@
 package org.lossmeter.adapters.postgresql;
 
+import static org.lossmeter.adapters.postgresql.ServerFiles.ALTERED_FILE;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,6 +55,7 @@ record CapturedServer(
   private static final String PATH_QUERY =
       """
       SELECT 'data_directory' AS name, current_setting('data_directory') AS path
+      UNION ALL SELECT 'pg_wal', current_setting('data_directory') || '/pg_wal'
       UNION ALL SELECT 'tablespace ' || spcname, pg_tablespace_location(oid) FROM pg_tablespace
       """;
 
@@ -134,7 +137,7 @@ record CapturedServer(
 
   /** Returns whether {@code name} has a value that overrides every ordinary configuration file. */
   boolean isOverriding(String name) {
-    return sources.getOrDefault(name, "").matches("postgresql\\.auto\\.conf|command line|global");
+    return Set.of(ALTERED_FILE, "command line", "global").contains(sources.getOrDefault(name, ""));
   }
 
   /** Returns the origins of the replication parameters among {@code names}. */
@@ -147,9 +150,11 @@ record CapturedServer(
           if (names.contains(name) && ReplicationFacts.isReplicationParameter(name)) {
             origins.put(
                 name,
-                generated || isOverriding(name)
-                    ? ClusterCapture.Origin.OVERRIDE
-                    : ClusterCapture.Origin.FILE);
+                source.equals(ALTERED_FILE)
+                    ? ClusterCapture.Origin.PERSISTED
+                    : generated || isOverriding(name)
+                        ? ClusterCapture.Origin.OVERRIDE
+                        : ClusterCapture.Origin.FILE);
           }
         });
     return origins;

@@ -20,7 +20,7 @@ import org.lossmeter.settings.ConfigurationFiles;
  */
 record ServerFiles(
     List<String> base, List<String> altered, List<String> unread, List<Path> dataDirectories) {
-  private static final String ALTERED_FILE = "postgresql.auto.conf";
+  static final String ALTERED_FILE = "postgresql.auto.conf";
 
   /** Adds the files that a server reads besides the {@code listed} ones. */
   static ServerFiles findFiles(ConfigurationFiles listed, @Nullable PatroniFile patroni) {
@@ -55,8 +55,26 @@ record ServerFiles(
     return new ServerFiles(base, altered, unread, dataDirectories);
   }
 
-  /** Returns only the {@code listed} files. */
-  static ServerFiles partitionFiles(List<String> listed) {
+  /**
+   * Returns the {@code listed} files, and unless they have one, the last one's file of ALTER
+   * SYSTEM.
+   */
+  static ServerFiles findRestartFiles(List<String> listed) {
+    ServerFiles files = partitionFiles(listed);
+    List<String> siblings =
+        files.dataDirectories.stream()
+            .reduce((earlier, later) -> later)
+            .map(directory -> directory.resolve(ALTERED_FILE))
+            .filter(Files::isReadable)
+            .map(Path::toString)
+            .stream()
+            .toList();
+    return files.altered.isEmpty()
+        ? new ServerFiles(files.base, siblings, List.of(), files.dataDirectories)
+        : files;
+  }
+
+  private static ServerFiles partitionFiles(List<String> listed) {
     return new ServerFiles(
         listed.stream().filter(file -> !Path.of(file).endsWith(ALTERED_FILE)).toList(),
         listed.stream().filter(file -> Path.of(file).endsWith(ALTERED_FILE)).toList(),

@@ -127,7 +127,7 @@ record UserConfiguration(
     Map<String, ServerFiles> serverFiles = new LinkedHashMap<>();
     for (String node : settings.describeTopology().listNames(Role.DATABASE)) {
       serverFiles.put(
-          node, ServerFiles.partitionFiles(machine.findListedFiles(settings, node).server()));
+          node, ServerFiles.findRestartFiles(machine.findListedFiles(settings, node).server()));
     }
     Map<String, List<Parameter>> contents = new HashMap<>();
     readFiles(server, serverFiles.values(), contents);

@@ -192,6 +192,18 @@ class CapturedFactsTest {
   @Tag("extended")
   @Tag("postgresql")
   @Test
+  void alteredFileThatWasNotReloadedRulesOutAYes() throws IOException {
+    nodes.forEach(node -> node.setParameter(NAMES, "ANY 1 (*)", "postgresql.auto.conf"));
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "fsync = off");
+
+    assertThat(listRequirements(inspectWithFile("work_mem = 9MB")))
+        .hasSize(3)
+        .allMatch(text -> text.contains("fsync from its default to \"off\", " + NAMES + " from"));
+  }
+
+  @Tag("extended")
+  @Tag("postgresql")
+  @Test
   void captureOfVersion1RunsButRulesOutAYes() throws IOException {
     assertThat(inspectWithFile(FILE).missingInputs()).isEmpty();
     Path file = directory.resolve("capture.json");

@@ -1,9 +1,13 @@
 package org.lossmeter.adapters.server;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
@@ -27,6 +31,8 @@ public final class ServerFaults {
           Action.DISK_DELAY,
           Action.DISK_FULL,
           Action.DISK_ERROR);
+
+  private static final Pattern TMPFS_PATH = Pattern.compile("/(dev/shm|(var/)?run)(/.*)?");
 
   private ServerFaults() {}
 
@@ -88,9 +94,23 @@ public final class ServerFaults {
     }
   }
 
-  /** Returns whether {@code path}, which may be another machine's, is below a standard tmpfs. */
+  /**
+   * Returns whether {@code path}, which may be another machine's, is below a standard tmpfs, or
+   * leads to one on this machine.
+   */
   public static boolean isTmpfsPath(String path) {
-    return path.matches("/(dev/shm|(var/)?run)(/.*)?");
+    if (TMPFS_PATH.matcher(path).matches()) {
+      return true;
+    }
+    try {
+      // The name of a log is only a prefix of its files.
+      Path file = Path.of(path);
+      Path existing = Files.exists(file) ? file : file.resolveSibling("");
+      return file.isAbsolute() && TMPFS_PATH.matcher(existing.toRealPath().toString()).matches();
+    } catch (IOException | InvalidPathException e) {
+      // The path is not on this machine.
+      return false;
+    }
   }
 
   /** Throws a {@link UsageException} unless each node of the trial has a network namespace. */

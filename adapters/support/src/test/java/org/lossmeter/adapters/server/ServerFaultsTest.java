@@ -2,7 +2,12 @@ package org.lossmeter.adapters.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.settings.SettingsLoader;
@@ -25,5 +30,14 @@ class ServerFaultsTest {
 
     assertThat(ServerFaults.selectWriteMode(SettingsLoader.load(null, List.of(steps), 2)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void findsATmpfsBehindASymbolicLink(@TempDir Path directory) throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("logs"), Path.of("/dev/shm"));
+
+    assertThat(ServerFaults.isTmpfsPath(link.toString())).isTrue();
+    assertThat(ServerFaults.isTmpfsPath(link + "/relay-bin")).isTrue();
+    assertThat(ServerFaults.isTmpfsPath("/absent/logs/relay-bin")).isFalse();
   }
 }
