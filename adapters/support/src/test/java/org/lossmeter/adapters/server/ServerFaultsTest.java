@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.server;
 
+import org.lossmeter.common.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,5 +40,13 @@ class ServerFaultsTest {
     assertThat(ServerFaults.isTmpfsPath(link.toString())).isTrue();
     assertThat(ServerFaults.isTmpfsPath(link + "/relay-bin")).isTrue();
     assertThat(ServerFaults.isTmpfsPath("/absent/logs/relay-bin")).isFalse();
+  }
+
+  @Test
+  void missesATmpfsThatAnotherMachineMountsElsewhere() {
+    KnownIssue.expectStatedLimit(
+        "tmpfs-at-another-path",
+        "to be true",
+        () -> assertThat(ServerFaults.isTmpfsPath("/mnt/ramdisk/mysql")).isTrue());
   }
 }
