@@ -9,4 +9,7 @@
 **Fix.** Agents and the state directory list damaged manifests. Without an intact copy, the campaign is among `missing_campaigns`, and its ID is
 refused for a new campaign.
 
+**Second fix.** Continuing a backup from before the loss replaced the damaged manifests with its own. Such a run now gets no seal, and leaves them as
+they are.
+
 **Test.** `EarlierFindingsTest.damagedManifestWithholdsAYesAndIsNotReplacedByANewCampaign`.

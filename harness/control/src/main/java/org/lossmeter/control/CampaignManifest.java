@@ -33,8 +33,8 @@ import org.lossmeter.result.Fingerprint;
  * @param collectedAttemptIds after a seal, the attempts that the agents keep only for a rebuild
  * @param unlistedAgents the agents that have not listed their attempts since a rebuild, and may
  *     hold one that {@code openAttempts} omits
- * @param historyMissing whether the campaign has no inventory, and was resumed from a directory
- *     that may be a backup
+ * @param historyMissing whether the campaign was resumed from a directory that may be a backup,
+ *     without an inventory or an intact copy elsewhere
  * @param inventory in the coordinator's copies, the agents of all of the campaign's runs
  */
 @RecordBuilder

@@ -26,10 +26,17 @@ public final class CampaignManifestStore {
     directory = dataDirectory.resolve("campaigns");
   }
 
-  /** Refuses a manifest whose ID belongs to a campaign with another plan. */
+  /**
+   * Refuses a manifest whose ID belongs to a campaign with another plan, and one that may lack the
+   * findings of the damaged file that it would replace.
+   */
   public synchronized void mergeManifest(CampaignManifest manifest) throws IOException {
     Path file = resolveFile(manifest.campaignId());
-    CampaignManifest stored = readManifest(file).orElse(manifest);
+    Optional<CampaignManifest> intact = readManifest(file);
+    if (intact.isEmpty() && manifest.historyMissing() && Files.exists(file)) {
+      throw new IOException(file + " is damaged, and may list findings that its replacement lacks");
+    }
+    CampaignManifest stored = intact.orElse(manifest);
     if (!stored.planDigest().equals(manifest.planDigest())) {
       throw new IOException("campaign " + manifest.campaignId() + " exists with other settings");
     }

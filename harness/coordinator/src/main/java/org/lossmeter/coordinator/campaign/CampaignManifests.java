@@ -59,7 +59,7 @@ public final class CampaignManifests {
     if (local.filter(copy -> !manifest.isNewerThan(copy)).isPresent()
         || (isComplete() && !manifest.open())) {
       queue.setUnlistedAgents(manifest.unlistedAgents());
-    } else if (context.getFleet().isLocal()) {
+    } else if (context.getFleet().isLocal() || (local.isEmpty() && hasOnlyDamagedCopies())) {
       manifest = manifest.withHistoryMissing(true);
     } else {
       queue.setUnlistedAgents(context.getFleet().listAgents());
@@ -70,6 +70,16 @@ public final class CampaignManifests {
               .formatted(StateDirectory.findPath()));
     }
     return manifest;
+  }
+
+  /** A damaged copy may have listed a finding whose recording no agent keeps any more. */
+  private boolean hasOnlyDamagedCopies() throws IOException {
+    List<CampaignManifest.Version> versions =
+        new AgentManifests(context.getFleet())
+            .listVersions()
+            .getOrDefault(manifest.campaignId(), List.of());
+    return versions.stream().allMatch(CampaignManifest.Version::damaged)
+        && (!versions.isEmpty() || StateDirectory.listDamagedIds().contains(manifest.campaignId()));
   }
 
   /** Adds the findings of the copies that were unreachable so far. */
@@ -142,6 +152,7 @@ public final class CampaignManifests {
     String digest = CampaignSeal.computeDigest(results);
     List<CampaignSeal> seals = new ArrayList<>(manifest.seals());
     if (!manifest.open()
+        && !manifest.historyMissing()
         && !queue.getFindings().exceedsManifest(manifest)
         && seals.stream().anyMatch(seal -> seal.digest().equals(digest))) {
       publishManifest();

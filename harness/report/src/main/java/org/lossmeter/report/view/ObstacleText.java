@@ -36,7 +36,7 @@ public record ObstacleText(ProfileView view) {
       case UNRESOLVED_ROUNDS, CALIBRATION_FAILED ->
           "The findings rule out a yes, and further nights do not change that.";
       case MATCHING_FINDING ->
-          "A yes is ruled out, because %s. If you have since repaired the servers in a way that their settings do not show, see \"Earlier campaigns\" in docs/campaigns.md."
+          "A yes is ruled out, because %s. If you have since repaired the servers in a way that their settings do not show, delete the earlier nights' manifests, and omit those nights from the report."
               .formatted(describeBlockers());
       case LEGACY_FORMAT -> "Recordings of formats 1 to 7 never support a yes; run new trials.";
       case UNKNOWN_SETTINGS ->

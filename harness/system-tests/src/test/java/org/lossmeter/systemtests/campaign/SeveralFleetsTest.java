@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Json;
+import org.lossmeter.result.Verdict;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** One account passes the same {@code --id} with several inventories. */
@@ -27,7 +29,9 @@ class SeveralFleetsTest extends SimulatedCampaignFixture {
     controller.finishAttempt(7);
     second.awaitExit(3);
 
-    assertThat(getAnswer(readReport(0, "first/night"))).isEqualTo("yes");
+    JsonNode first = readReport(5, "first/night");
+    assertThat(first.at("/totals/loss_bounds/upper").asLong(-1)).isZero();
+    assertThat(first.at("/profiles/0/obstacles").toString()).isEqualTo("[\"matching_finding\"]");
     assertThat(fixture.runCommand(4, "report", "backup")).contains("lacks that evidence");
     JsonNode pooled = readReport(3, "first/night", "second/night");
     String secondId = fixture.readCampaignId("second/night");
@@ -36,7 +40,8 @@ class SeveralFleetsTest extends SimulatedCampaignFixture {
     startCollection("second/night", "night").awaitExit(3);
     startCollection("second/by-full-id", secondId).awaitExit(3);
     selectAgents(0, 6);
-    startCollection("first/rebuilt", "night").awaitExit(0);
+    startCollection("first/rebuilt", "night").awaitExit(5);
+    assertThat(fixture.readVerdicts("first/rebuilt")).containsExactly(List.of(Verdict.ZERO_LOSS));
 
     deleteDirectory("state");
     selectAgents(6, 12);

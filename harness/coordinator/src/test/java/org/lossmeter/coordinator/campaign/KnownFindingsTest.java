@@ -1,0 +1,108 @@
+package org.lossmeter.coordinator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.recording.LossBounds;
+import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
+import org.lossmeter.report.EarlierCampaign;
+import org.lossmeter.result.KnownLoss;
+
+class KnownFindingsTest {
+  private static final CampaignManifest INITIAL =
+      CampaignManifest.createInitial("monday", "plan", Map.of());
+
+  private final List<CampaignTrial> trials =
+      CampaignPlanTest.loadPlan(
+              "{faults: [pause], profiles: {safe: {}, control: {expect: loss}, planted: {settings: {database.calibration_loss: 1%}}}}")
+          .trials();
+  private final KnownFindings findings = new KnownFindings();
+
+  @ParameterizedTest
+  @CsvSource({
+    "safe,ANOMALY,true,1",
+    "safe,MULTIPLE_PRIMARIES,false,1",
+    "safe,UNDER_LOAD,false,0",
+    "control,ANOMALY,false,0",
+    "planted,ANOMALY,false,0"
+  })
+  void manifestListsARunningAttemptsUnresolvedRound(
+      String profile, Reason reason, boolean machineMayFail, int expectedCount) {
+    addRound(profile, LossBounds.ZERO, List.of(reason), machineMayFail);
+
+    assertThat(describeManifest().unresolved())
+        .hasSize(expectedCount)
+        .allMatch(finding -> finding.fingerprint() != null);
+    assertThat(describeManifest().losses()).isEmpty();
+  }
+
+  @Test
+  void manifestListsARunningControlsLossButNoCalibrations() {
+    addRound("control", new LossBounds(7, 7), List.of(), false);
+    addRound("planted", new LossBounds(9, 9), List.of(), false);
+
+    assertThat(describeManifest().losses()).extracting(KnownLoss::lostCount).containsExactly(7L);
+    assertThat(findings.getFindings()).isEmpty();
+  }
+
+  @Test
+  void resultWithTheSameSegmentsWithdrawsARunningAttemptsUnresolvedRound() {
+    addRound("safe", LossBounds.ZERO, List.of(Reason.MULTIPLE_PRIMARIES), false);
+
+    findings.addManifest(
+        INITIAL.withFindings(
+            Map.of(
+                "safe",
+                new CampaignManifest.Finding(
+                    "trial", CampaignManifest.Severity.NONE, 0, 1, null, false))));
+
+    assertThat(describeManifest().unresolved()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false,1", "true,true,0", "false,false,0"})
+  void findingWithoutAFingerprintCountsUnlessItIsACalibrationsOrOfVersion030(
+      boolean open, boolean calibration, int expectedCount) {
+    CampaignManifest.Finding finding =
+        new CampaignManifest.Finding(
+            "trial", CampaignManifest.Severity.UNRESOLVED, 0, 1, null, calibration);
+
+    assertThat(
+            RecordedCampaigns.describeManifest(
+                    INITIAL.withOpen(open).withFindings(Map.of("attempt", finding)))
+                .unresolved())
+        .hasSize(expectedCount);
+  }
+
+  /** The attempt's ID is {@code profile}, and it has one segment. */
+  private void addRound(
+      String profile, LossBounds bounds, List<Reason> reasons, boolean machineMayFail) {
+    findings.addRunningAttempt(
+        trials.stream().filter(trial -> trial.profile().equals(profile)).findFirst().orElseThrow(),
+        profile,
+        List.of(
+            new RoundFindings(
+                1,
+                /* finished= */ true,
+                100,
+                100,
+                0,
+                0,
+                bounds,
+                reasons,
+                reasons.stream().map(Reason::name).toList(),
+                List.of())),
+        /* segmentCount= */ 1,
+        machineMayFail);
+  }
+
+  private EarlierCampaign describeManifest() {
+    return RecordedCampaigns.describeManifest(findings.copyTo(INITIAL));
+  }
+}
