@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.report.CampaignResult;
+import org.lossmeter.report.ProfileAnswer;
 import org.lossmeter.report.view.Phrases;
 import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.report.view.ThresholdText;
@@ -106,10 +107,20 @@ final class AnswerOptionsMixin {
       return verdictCode;
     }
     if (!result.profiles().isEmpty()
-        && result.profiles().stream().allMatch(profile -> profile.answer() == Answer.YES)) {
+        && result.profiles().stream()
+            .allMatch(profile -> profile.answer() == Answer.YES || isSuperseded(profile, result))) {
       return ExitCode.OK;
     }
     return verdictCode == ExitCode.OK ? VerdictExitCode.of(Verdict.INCONCLUSIVE) : verdictCode;
+  }
+
+  /** A variant of an earlier format can get no yes, so one that found nothing needs none. */
+  private static boolean isSuperseded(ProfileAnswer profile, CampaignResult result) {
+    return profile.legacyFormat()
+        && profile.answer() == Answer.NOT_YET
+        && profile.unresolvedRounds() == 0
+        && result.profiles().stream()
+            .anyMatch(other -> other.answer() == Answer.YES && other.name().equals(profile.name()));
   }
 
   /** Like {@link #decideExitCode}, but the required yes must also be recent at {@code now}. */

@@ -95,12 +95,12 @@ final class CampaignCommand implements Callable<Integer> {
     }
     CampaignRequest request = new CampaignRequest(campaignId, resume, answerOptions.excludedIds);
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
-    FleetReplicationResolver resolver = runOptions.createReplicationResolver();
     Consumer<String> log = spec.commandLine().getErr()::println;
     CampaignAlerts alerts =
         monitoringOptions.createAlerts(
             directory, LocalConfiguration.load(runOptions.localConfigurationFile), log);
     if (dryRun) {
+      FleetReplicationResolver resolver = runOptions.createReplicationResolver();
       createRun(resolver, directory, new Cancellation())
           .estimateCampaign()
           .forEach(spec.commandLine().getOut()::println);
@@ -109,7 +109,8 @@ final class CampaignCommand implements Callable<Integer> {
     }
     return ShutdownGuard.runCommand(
         cancellation -> {
-          CampaignRun run = createRun(resolver, directory, cancellation);
+          CampaignRun run =
+              createRun(runOptions.createReplicationResolver(), directory, cancellation);
           monitoringOptions.startMetricsServer(directory, log);
           alerts.startPolling();
           result = run.runCampaign(request);

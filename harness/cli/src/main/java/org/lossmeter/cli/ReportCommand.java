@@ -72,7 +72,11 @@ final class ReportCommand implements Callable<Integer> {
     if (outputDirectory != null) {
       checkOutputDirectory(outputDirectory);
     }
-    CampaignPool pool = new CampaignPool(outputDirectory == null ? Path.of("") : outputDirectory);
+    Path baseDirectory = outputDirectory == null ? Path.of("") : resolveLinks(outputDirectory);
+    boolean linked =
+        outputDirectory != null
+            && !baseDirectory.equals(outputDirectory.toAbsolutePath().normalize());
+    CampaignPool pool = new CampaignPool(baseDirectory);
     answerOptions.excludedIds.forEach(pool::excludeCampaign);
     List<CampaignCopy> copies = new ArrayList<>();
     List<Path> unpublishedDirectories = new ArrayList<>();
@@ -109,7 +113,9 @@ final class ReportCommand implements Callable<Integer> {
       if (!problems.isEmpty()) {
         return VerifyCommand.reportProblems(copy.directory(), problems);
       }
-      pool.addCampaign(copy.directory(), copy.resolvePendingTrials(copies));
+      pool.addCampaign(
+          linked ? copy.directory().toRealPath() : copy.directory(),
+          copy.resolvePendingTrials(copies));
     }
     RecordedCampaigns.listCampaigns(directories, copies.stream().map(CampaignCopy::result).toList())
         .forEach(pool::addKnownCampaign);
@@ -148,6 +154,15 @@ final class ReportCommand implements Callable<Integer> {
       }
     }
     return bounds.stream().min(Comparator.naturalOrder()).orElse(Answer.DEFAULT_TARGET);
+  }
+
+  /** The report's paths start with "..", which leads to the parent of a symbolic link's target. */
+  private static Path resolveLinks(Path path) throws IOException {
+    Path absolute = path.toAbsolutePath();
+    Path parent = absolute.getParent();
+    return parent == null || Files.exists(absolute)
+        ? absolute.toRealPath()
+        : resolveLinks(parent).resolve(absolute.getFileName()).normalize();
   }
 
   /** Omits a file system's {@code lost+found}, which a glob over its root directory matches. */

@@ -44,6 +44,32 @@ class AnswerOptionsMixinTest {
     assertThat(parseOptions().decideExitCode(result)).isEqualTo(VerdictExitCode.of(verdict));
   }
 
+  @ParameterizedTest
+  @CsvSource({"safe,NOT_YET,0,0", "other,NOT_YET,0,5", "safe,NOT_YET,1,5", "safe,NO,0,5"})
+  void requiredYesIgnoresOnlyACleanLegacyVariantOfTheSameProfile(
+      String name, Answer answer, int unresolvedRounds, int expectedExitCode) {
+    ObjectNode document =
+        Json.getMapper().valueToTree(createResult(Verdict.ZERO_LOSS, List.of(), List.of()));
+    document.putPOJO(
+        "profiles",
+        List.of(
+            Map.of(
+                "name",
+                name,
+                "answer",
+                answer,
+                "legacy_format",
+                true,
+                "unresolved_rounds",
+                unresolvedRounds),
+            Map.of("name", "safe", "answer", Answer.YES)));
+
+    assertThat(
+            parseOptions("--require=yes")
+                .decideExitCode(Json.fromBytes(Json.toBytes(document), CampaignResult.class)))
+        .isEqualTo(expectedExitCode);
+  }
+
   /** The second seal is 12 hours later. Without trials left, it only added late evidence. */
   @ParameterizedTest
   @CsvSource({"0,PT24H,0", "0,PT24H1S,5", "1,PT36H,0", "1,PT36H1S,5"})

@@ -20,11 +20,13 @@ public final class PooledReportCheck {
   }
 
   /**
-   * The campaigns must still be at the same paths relative to {@code directory}.
+   * The campaigns must still be at the same paths relative to {@code reportDirectory}.
    *
    * @throws UsageException if {@code report.json} is malformed or of another format version
    */
-  public static Verification verifyDirectory(Path directory) throws IOException {
+  public static Verification verifyDirectory(Path reportDirectory) throws IOException {
+    // The attempts' paths start with "..", which must not be applied to a symbolic link's name.
+    Path directory = reportDirectory.toRealPath();
     CampaignResult pool = readPool(directory.resolve(ReportFormat.JSON.getFileName()));
     // Any build may pool, so no recording confirms this field, and an edit of it must not pass.
     if (!pool.reportBuildVersion().equals(BuildInfo.getVersion())) {

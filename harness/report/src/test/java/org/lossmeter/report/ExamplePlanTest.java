@@ -76,6 +76,31 @@ class ExamplePlanTest {
             "Profile async: it can never get a yes. Its primary waits for no replica, which rules out a yes.");
   }
 
+  @Test
+  void forecastRulesOutAFaultWithoutStepsAndAControlOfTheSameSystem() {
+    String file =
+        """
+        faults: [kill-9]
+        accept_unproven: all
+        profiles:
+          idle: {faults: [kill-9, none], settings: {replication.ack_point: receive}}
+          safe:
+          other: {settings: {failover.promotion: most-applied}}
+          control: {expect: loss, faults: pause, settings: {load.rate: 70, load.clients: 7}}
+        """;
+
+    assertThat(
+            PlanForecast.formatLines(
+                planCampaign(CampaignLoader.loadText("file", file, CORE_COUNT))))
+        .satisfiesExactly(
+            line ->
+                assertThat(line).startsWith("Profile idle: it can never get a yes. The fault none"),
+            line ->
+                assertThat(line)
+                    .startsWith("Profile safe: it can never get a yes. The control control"),
+            line -> assertThat(line).startsWith("Profile other: a yes at 1% needs"));
+  }
+
   private static CampaignResult planCampaign(CampaignSettings campaign) {
     CampaignBuilder builder =
         new CampaignBuilder(

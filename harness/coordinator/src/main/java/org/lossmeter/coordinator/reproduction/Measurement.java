@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator.reproduction;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.lossmeter.settings.StepList;
 
 /**
@@ -11,5 +12,13 @@ import org.lossmeter.settings.StepList;
 record Measurement(StepList steps, int roundCount, List<StepList> losingDraws) {
   double computeLossShare() {
     return roundCount == 0 ? 0 : (double) losingDraws.size() / roundCount;
+  }
+
+  /** {@code other} measured the same steps. */
+  Measurement addRounds(Measurement other) {
+    return new Measurement(
+        steps,
+        roundCount + other.roundCount,
+        Stream.concat(losingDraws.stream(), other.losingDraws.stream()).toList());
   }
 }

@@ -11,7 +11,8 @@ import org.lossmeter.settings.StepList;
  * The content of {@code reproduction.json}.
  *
  * @param original the steps of {@code source}
- * @param reduced measured by trials that took no part in the choice of its steps
+ * @param reduced measured by trials that took no part in the choice of its steps, and after a
+ *     signal also by those that did
  * @param fix null without a change to test
  */
 public record Reproduction(
@@ -55,10 +56,9 @@ public record Reproduction(
 
   public String formatText() {
     TextBuilder text = new TextBuilder();
+    String withoutLoss = reduced.rounds == 0 ? "Not measured: " : "Not reproduced: ";
     text.addLine(
-        (reduced.roundsWithLoss > 0 ? "Reproduced: " : "Not reproduced: ")
-            + reduced.describeLoss()
-            + ".");
+        (reduced.roundsWithLoss > 0 ? "Reproduced: " : withoutLoss) + reduced.describeLoss() + ".");
     text.addLine(
         "Before the search, round %s of attempt %s was repeated, and its %s."
             .formatted(source.number(), source.attemptId(), original.describeLoss()));

@@ -33,14 +33,19 @@ public record ReproductionRequest(
             });
   }
 
-  /** Refuses a fix that changes the rate, because fewer writes can hide a loss. */
+  /**
+   * Refuses a fix that changes a rate or removes a writer, because fewer writes can hide a loss.
+   */
   static void requireSameLoad(LoadSettings unchanged, LoadSettings changed) {
     if (changed.autoRate() != unchanged.autoRate()
         || changed.rate() != unchanged.rate()
         || changed.maxRate() != unchanged.maxRate()
+        || changed.applicationRate() != unchanged.applicationRate()
+        || changed.countClientSlots() < unchanged.countClientSlots()
+        || changed.applicationClients() < unchanged.applicationClients()
         || !changed.stages().equals(unchanged.stages())) {
       throw new UsageException(
-          "a fix cannot change load.rate, load.max_rate or load.stages, because it is tested under the same load");
+          "a fix cannot change load.rate, load.max_rate, load.stages or load.application_rate, or remove clients, because it is tested under the same load");
     }
   }
 

@@ -147,10 +147,10 @@ public final class ReproductionRun {
                     Numbers.formatCount(
                         unchanged.resolveSettings(source.steps()).fault().count(), "round")));
     Sample original;
-    StepList steps;
+    Measurement searched;
     if (earlier.isPresent()) {
       original = earlier.get().original();
-      steps = earlier.get().reduced().steps();
+      searched = new Measurement(earlier.get().reduced().steps(), 0, List.of());
     } else {
       Measurement measurement =
           experiment
@@ -159,21 +159,32 @@ public final class ReproductionRun {
       original = Sample.of(measurement);
       experiment.reserveTime(
           request.hasFix() ? listFixTrials(source.steps()).size() : sampleTrialCount);
-      steps = new StepSearch(experiment, sampleTrialCount, measurement).reduceSteps();
+      StepSearch search = new StepSearch(experiment, sampleTrialCount, measurement);
+      search.reduceSteps();
+      searched = search.getBestMeasurement();
       experiment.reserveTime(0);
     }
     if (request.hasFix()) {
-      return testFix(pool, experiment, original, steps);
+      return testFix(pool, experiment, original, searched);
     }
     Measurement reduced =
-        experiment.measureCandidates("the result", List.of(steps), sampleTrialCount).get(0);
+        experiment
+            .measureCandidates("the result", List.of(searched.steps()), sampleTrialCount)
+            .get(0);
     return new Reproduction(
-        Reproduction.FORMAT_VERSION, source, original, Sample.of(reduced), null);
+        Reproduction.FORMAT_VERSION, source, original, selectSample(searched, reduced), null);
+  }
+
+  /** After a signal, the last stage may have too few rounds to show what the search has seen. */
+  private Sample selectSample(Measurement searched, Measurement lastStage) {
+    return Sample.of(
+        options.cancellation().isCancelled() ? searched.addRounds(lastStage) : lastStage);
   }
 
   private Reproduction testFix(
-      TrialPool pool, PoolExperiment experiment, Sample original, StepList steps)
+      TrialPool pool, PoolExperiment experiment, Sample original, Measurement searched)
       throws IOException, InterruptedException {
+    StepList steps = searched.steps();
     List<Outcome> before = new ArrayList<>();
     List<Outcome> after = new ArrayList<>();
     List<Outcome> afterOriginal = new ArrayList<>();
@@ -203,7 +214,7 @@ public final class ReproductionRun {
           || batchNumber == MAX_FIX_BATCH_COUNT
           || !experiment.hasTimeFor(trials.size())) {
         return new Reproduction(
-            Reproduction.FORMAT_VERSION, source, original, Sample.of(reduced), fix);
+            Reproduction.FORMAT_VERSION, source, original, selectSample(searched, reduced), fix);
       }
     }
   }

@@ -51,6 +51,11 @@ final class StepSearch {
     return best.steps();
   }
 
+  /** Returns the search's own measurement of the steps that {@link #reduceSteps} returned. */
+  Measurement getBestMeasurement() {
+    return best;
+  }
+
   private void varyTiming() throws IOException, InterruptedException {
     for (double factor : RANGE_FACTORS) {
       if (best.computeLossShare() >= TARGET_SHARE || !experiment.hasTimeFor(2 * sampleTrialCount)) {

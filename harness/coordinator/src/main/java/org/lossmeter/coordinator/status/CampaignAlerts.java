@@ -128,22 +128,27 @@ public final class CampaignAlerts {
       CampaignManifest.Finding worst =
           manifest.findings().values().stream()
               .max(
-                  Comparator.comparing(CampaignManifest.Finding::severity)
+                  Comparator.comparing(CampaignAlerts::rankFinding)
                       .thenComparingLong(CampaignManifest.Finding::lostCount))
               .filter(
                   finding ->
-                      finding.severity() == CampaignManifest.Severity.MISSING_ACK
+                      rankFinding(finding) == CampaignManifest.Severity.MISSING_ACK
                           || (reportedSeverity == CampaignManifest.Severity.NONE
                               && finding.severity() != reportedSeverity))
               .orElse(null);
       if (worst != null) {
         Map<String, String> environment = describeFinding(manifest.campaignId(), worst);
-        reportedSeverity = worst.severity();
+        reportedSeverity = rankFinding(worst);
         findingHook.runHook(environment, log);
       }
     } catch (IOException | RuntimeException unreadable) {
       // A rebuilt campaign has its manifest before its result, so the next poll tries again.
     }
+  }
+
+  /** A failed calibration is no loss, although it lacks its planted writes. */
+  private static CampaignManifest.Severity rankFinding(CampaignManifest.Finding finding) {
+    return finding.calibration() ? CampaignManifest.Severity.UNRESOLVED : finding.severity();
   }
 
   private Map<String, String> describeFinding(String campaignId, CampaignManifest.Finding finding)

@@ -124,6 +124,8 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
   void damagedManifestWithholdsAYesAndIsNotReplacedByANewCampaign() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     runCleanCampaign("sunday");
+    startCollection("monday", "monday").awaitExit(5);
+    copyDirectory("monday", "backup");
     runLosingCampaign();
     Files.writeString(directory.resolve(STATE_MANIFEST), "{");
     assertThat(listScope(readReport(5, "sunday", "--require=yes"), "missing_ids"))
@@ -139,9 +141,10 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
         0,
         Stream.concat(Stream.of("data", "--prune-all"), fleet.listOptions().stream())
             .toArray(String[]::new));
+    startCollection("backup", "monday").awaitExit(5);
     runCleanCampaign("tuesday");
     assertThat(listScope(readReport(5, "tuesday", "--require=yes"), "missing_ids"))
-        .containsExactly("monday");
+        .containsExactly("monday/2");
   }
 
   @Test
@@ -200,6 +203,19 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
     JsonNode report = readReport(5, "sunday", "backup", "--exclude=monday", "--require=yes");
 
     assertThat(report.at("/scope/known_losses/0/lost_count").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void pooledReportBehindASymbolicLinkVerifies() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanCampaign("sunday");
+    Files.createSymbolicLink(
+        directory.resolve("link"), Files.createDirectories(directory.resolve("volume/reports")));
+
+    readReport(0, "sunday", "--output=link/summary");
+
+    fixture.runCommand(0, "verify", "link/summary");
+    fixture.runCommand(0, "verify", "volume/reports/summary");
   }
 
   private void runLosingCampaign() throws IOException {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -129,9 +130,32 @@ class MonitoringTest extends SimulatedCampaignFixture {
     campaign.getHandle().destroy();
     campaign.awaitExit(5);
     fixture.startCampaign("night", "--on-end=alert").awaitExit(2);
+    fixture.selectInventory(directory.resolve("missing.yaml"));
+    fixture.startCampaign("other", "--on-end=alert").awaitExit(2);
 
     assertThat(Files.readAllLines(directory.resolve("alerts.txt")))
-        .containsExactly("end 5", "end 2");
+        .containsExactly("end 5", "end 2", "end 2");
+  }
+
+  @Test
+  void findingHookReportsALossAfterAFailedCalibration() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    Path file = directory.resolve("campaign.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace(
+                "safe: {}", "planted: {settings: {database.calibration_loss: 1%}}\n  safe: {}"));
+    writeHook("alert", "echo $LOSSMETER_FINDING $LOSSMETER_LOST_WRITES >> alerts.txt");
+    LossmeterProcess campaign =
+        fixture.startCampaign("night", "--parallel=1", "--on-finding=alert");
+    awaitNextController().finishAttempt(9);
+    campaign.waitUntil(() -> Files.exists(directory.resolve("alerts.txt")));
+    awaitNextController().finishAttempt(7);
+    campaign.awaitExit(3);
+
+    assertThat(Files.readAllLines(directory.resolve("alerts.txt")))
+        .containsExactly("calibration_failed 9", "loss 7");
   }
 
   private void writeHook(String name, String script) throws IOException {

@@ -92,6 +92,23 @@ class ReproduceTest extends SimulatedCampaignFixture {
     assertThat(finishedCount - earlierCount).as("trials without and with the fix").isEqualTo(2);
   }
 
+  @Test
+  void interruptedReproductionReportsWhatItsSearchLost() throws Exception {
+    runCommand(3, settings -> true, "trial", "--output=source", "--set=load={" + LOAD + "}");
+    List<String> command =
+        new ArrayList<>(List.of("reproduce", "source", "--output=reduced", "--parallel=1"));
+    command.addAll(fleet.listOptions());
+
+    try (LossmeterProcess process = new LossmeterProcess(directory, command)) {
+      fleet.awaitControllers(2).get(1).finishAttempt(7);
+      fleet.awaitControllers(3).get(2).awaitStart();
+      process.getHandle().destroy();
+
+      assertThat(process.awaitExit(3).readStdout())
+          .startsWith("Reproduced: 1 step lost writes in 1 of");
+    }
+  }
+
   /** The reproduction's trials have the campaign's settings, so their losses would match it. */
   @Test
   void roundsAreNoEvidenceForACampaign() throws Exception {
