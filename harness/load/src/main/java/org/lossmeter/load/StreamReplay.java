@@ -57,6 +57,7 @@ public final class StreamReplay implements CommittedWrites {
             }
           }
         });
+    workers.values().forEach(worker -> worker.retractFormerOutcomes(outcomes));
     return outcomes;
   }
 
@@ -79,6 +80,7 @@ public final class StreamReplay implements CommittedWrites {
     requireConsistency();
     Outcomes outcomes = new Outcomes();
     workers.values().forEach(worker -> outcomes.addAll(worker.selectOutcomes(selection)));
+    workers.values().forEach(worker -> worker.retractFormerOutcomes(outcomes));
     return outcomes;
   }
 

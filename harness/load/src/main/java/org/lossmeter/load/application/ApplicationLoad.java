@@ -7,13 +7,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.worker.AckObserver;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
+import org.lossmeter.recording.RangeSet;
 import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.settings.LoadSettings;
 
@@ -167,10 +170,7 @@ public final class ApplicationLoad {
           nowMicros);
     }
     if (write == null) {
-      if (client != null
-          && reply.outcome() == Outcome.ACKNOWLEDGED
-          && client.writes().isRecordedWithoutAck(reply.sequence())) {
-        journal.retractOutcome(client.journalIndex(), reply.sequence());
+      if (reply.outcome() == Outcome.ACKNOWLEDGED && retractOutcome(client, reply)) {
         problems.reportProblem(
             ProblemLog.Kind.RETRACTION,
             "acknowledged a write that it had reported as unanswered or rejected",
@@ -188,6 +188,25 @@ public final class ApplicationLoad {
     if (write.outcome == Outcome.ACKNOWLEDGED && write.node.equals(Outcomes.UNKNOWN_NODE)) {
       unattributedAcks.recordAck(write.node, write.sentMicros, nowMicros, /* afterCancel= */ false);
     }
+  }
+
+  /**
+   * Returns whether {@code ack} may contradict a recorded answer. A program that stores its open
+   * writes can acknowledge one that it got from this worker's predecessor.
+   */
+  private boolean retractOutcome(@Nullable Client client, Reply ack) {
+    if (client != null && client.writes().isRecordedWithoutAck(ack.sequence())) {
+      journal.retractOutcome(client.journalIndex(), ack.sequence());
+      return true;
+    }
+    if (ack.clientId() < clients.get(0).id()
+        && new ClientSlots(load.clients(), clients.size()).isApplicationClient(ack.clientId())
+        && ack.sequence() > 0
+        && ack.sequence() <= RangeSet.MAX_VALUE) {
+      journal.retractFormerOutcome(ack.clientId(), ack.sequence());
+      return true;
+    }
+    return false;
   }
 
   private String findNode(Reply reply, long nowMicros) {

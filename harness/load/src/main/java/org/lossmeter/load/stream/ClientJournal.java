@@ -132,6 +132,11 @@ public final class ClientJournal {
     writer.writeRetraction(client.id, sequence);
   }
 
+  /** Like {@link #retractOutcome}, for a client of an earlier incarnation of this worker. */
+  public void retractFormerOutcome(int formerClientId, long sequence) {
+    writer.writeFormerRetraction(formerClientId, sequence);
+  }
+
   /**
    * Notes each client's last transmitted number. {@code queuedCounts} gives, by client index, how
    * many of the newest issued numbers may not have reached the socket. Only the first call for a

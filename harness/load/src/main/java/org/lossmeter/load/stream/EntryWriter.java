@@ -34,6 +34,11 @@ final class EntryWriter {
     writeNumber(sequence);
   }
 
+  void writeFormerRetraction(int formerClientId, long sequence) {
+    writeRetraction(formerClientId, 0);
+    writeNumber(sequence);
+  }
+
   void writeOrigin(int clientId, AckOrigin origin) {
     startRecord(RecordType.ORIGIN, clientId);
     writeText(origin.node());

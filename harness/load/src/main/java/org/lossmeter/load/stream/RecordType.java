@@ -25,7 +25,7 @@ enum RecordType {
   /**
    * Followed by a count of writes whose replies the client may have discarded. A count of 0 is a
    * retraction: the sequence number of an unanswered or rejected write follows, which becomes
-   * uncovered.
+   * uncovered. For a client of an earlier stream, another 0 precedes that number.
    */
   UNCOVERED(7);
 

@@ -23,6 +23,7 @@ public final class WorkerReplay {
   private final Map<Integer, Long> markByClientId = new TreeMap<>();
   private final Outcomes recordedOutcomes = new Outcomes();
   private final IdentitySet retracted = new IdentitySet();
+  private final IdentitySet formerRetracted = new IdentitySet();
   private final Markers markers = new Markers();
   private final Map<String, Integer> indexByStep = new HashMap<>();
 
@@ -32,21 +33,16 @@ public final class WorkerReplay {
   public synchronized void acceptWorkerEntry(byte[] entry) {
     EntryReader reader = new EntryReader(entry);
     while (reader.nextRecord()) {
-      ClientReplay client = getClient(reader.getClientId());
-      client.requireUnreleased();
+      if (reader.getType() == RecordType.UNCOVERED) {
+        acceptUncovered(reader);
+        continue;
+      }
+      ClientReplay client = getUnreleasedClient(reader.getClientId());
       switch (reader.getType()) {
         case ACKNOWLEDGED -> client.addOutcomes(Outcome.ACKNOWLEDGED, reader.readNumber());
         case UNANSWERED -> client.addOutcomes(Outcome.UNANSWERED, reader.readNumber());
         case REJECTED -> client.addOutcomes(Outcome.REJECTED, reader.readNumber());
-        case UNCOVERED -> {
-          long count = reader.readNumber();
-          if (count == 0) {
-            long sequence = client.requireResolved(reader.readNumber());
-            retracted.add(reader.getClientId(), sequence, sequence);
-          } else {
-            client.addOutcomes(Outcome.UNCOVERED, count);
-          }
-        }
+        case UNCOVERED -> throw new AssertionError("acceptUncovered takes this record");
         case RESERVE -> client.addReservation(reader.readNumber());
         case RELEASE -> client.releaseAfterDrain(reader.readNumber());
         case ORIGIN ->
@@ -59,6 +55,35 @@ public final class WorkerReplay {
               client.createMarker(stepIndex, step, reader.readNumber(), reader.readNumber()));
         }
       }
+    }
+  }
+
+  private void acceptUncovered(EntryReader reader) {
+    int clientId = reader.getClientId();
+    long count = reader.readNumber();
+    if (count > 0) {
+      getUnreleasedClient(clientId).addOutcomes(Outcome.UNCOVERED, count);
+      return;
+    }
+    long sequence = reader.readNumber();
+    if (sequence > 0) {
+      retracted.add(clientId, getUnreleasedClient(clientId).requireResolved(sequence), sequence);
+    } else {
+      long formerSequence = reader.readNumber();
+      formerRetracted.add(clientId, formerSequence, formerSequence);
+    }
+  }
+
+  private ClientReplay getUnreleasedClient(int clientId) {
+    ClientReplay client = getClient(clientId);
+    client.requireUnreleased();
+    return client;
+  }
+
+  /** Applies this stream's retractions of earlier streams' writes to {@code outcomes}. */
+  public synchronized void retractFormerOutcomes(Outcomes outcomes) {
+    if (!formerRetracted.isEmpty()) {
+      outcomes.retractOutcomes(formerRetracted);
     }
   }
 

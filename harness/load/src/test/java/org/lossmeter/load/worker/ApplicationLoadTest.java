@@ -18,8 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.load.Checkpoint;
+import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.application.Program;
+import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
@@ -174,6 +176,36 @@ class ApplicationLoadTest {
     program.outputsAtExit.add(new Program.Line("acknowledged 11 2"));
 
     assertThat(stopLoad()).containsExactly("1..1 UNCOVERED ", "2..2 ACKNOWLEDGED unknown-node");
+  }
+
+  @Test
+  void ackAfterTheWorkersRestartMakesAnUnansweredWriteUncovered() throws IOException {
+    simulated.runTicks(30);
+    printLines("unanswered 11 1", "unanswered 11 2", "acknowledged 11 3");
+    simulated.runTicks(TIMEOUT_TICKS + 100);
+    StreamReplay replay = simulated.replayStreams(simulated.ledger.committedCount, true);
+    SimulatedWorker successor =
+        new SimulatedWorker(
+            SimulatedWorker.createConfiguration(
+                directory, simulated.configuration.plan(), "worker-1", 2),
+            program);
+    successor.startLoad();
+
+    printLines(
+        "acknowledged 11 1",
+        "unanswered 11 2",
+        "acknowledged 11 3",
+        "acknowledged 11 999999999999999999");
+    successor.runTicks(100);
+
+    String stream = StreamNames.formatWorkerStream(successor.configuration);
+    successor.ledger.entries.forEach(entry -> replay.acceptEntry(stream, entry));
+    IdentitySet writes = new IdentitySet();
+    writes.add(CLIENT_ID, 1, 3);
+    for (Outcomes outcomes : List.of(replay.selectOutcomes(writes), replay.buildOutcomes())) {
+      assertThat(outcomes.streamRanges(writes).map(OutcomeRange::outcome))
+          .containsExactly(Outcome.UNCOVERED, Outcome.UNANSWERED, Outcome.ACKNOWLEDGED);
+    }
   }
 
   @Test
