@@ -12,6 +12,7 @@ import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Forecast;
 import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.ServerSummary;
 
 /** Words what stands between one profile and a yes. */
 public record ObstacleText(ProfileView view) {
@@ -61,12 +62,18 @@ public record ObstacleText(ProfileView view) {
 
   /** Returns a clause. */
   public String describeOverrides() {
+    boolean hasUnknownValue =
+        view.getServers().commitOverrides().stream()
+            .anyMatch(override -> override.value().equals(ServerSummary.UNKNOWN_VALUE));
+    String verb = hasUnknownValue ? "may be" : "is";
     return view.getServers().commitOverrides().stream()
         .map(
             override ->
                 "%s commits with %s = %s"
                     .formatted(override.scope(), override.name(), override.value()))
-        .collect(Collectors.joining(", and ", "", ", which is weaker than what the load tests"));
+        .collect(
+            Collectors.joining(
+                ", and ", "", ", which " + verb + " weaker than what the load tests"));
   }
 
   /** Returns a clause. */
