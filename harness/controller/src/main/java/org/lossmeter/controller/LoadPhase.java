@@ -2,7 +2,6 @@ package org.lossmeter.controller;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,7 +39,7 @@ final class LoadPhase {
   private final RoundSequence rounds;
   private final Consumer<ProcessReport> processListener;
   private boolean running;
-  private boolean publishingFailure;
+  private boolean observing;
 
   /** What the controller observed until {@code endMillis}, when the load could stop. */
   record Report(RoundSequence.End end, List<StepObservation> harnessSteps, long endMillis) {}
@@ -50,7 +49,8 @@ final class LoadPhase {
       TrialSettings settings, Report report, List<RoundReport> rounds, LoadObservation totalLoad) {}
 
   /**
-   * {@code processListener} gets a report when the load starts, and after a failure of the rounds.
+   * {@code processListener} gets a report when the load starts, and after an early end of the
+   * rounds.
    */
   LoadPhase(
       TrialContext context,
@@ -68,19 +68,22 @@ final class LoadPhase {
   }
 
   /**
-   * Returns the failures that interrupt the load, except those that followed a missed failover. It
-   * returns none while an agent is silent, because that one may have failed first and disturbed an
-   * earlier round, or while a failure of the rounds is unpublished, because an abort would drop it.
+   * Returns the failures that interrupt the load. It returns none while an agent is silent, because
+   * that one may have failed first and disturbed an earlier round.
    */
   List<UnplannedFault> listInterruptingFaults() {
-    if (publishingFailure || context.processMonitor().hasSilentAgent()) {
-      return List.of();
-    }
-    return context.processMonitor().listFaults().stream()
-        .filter(
-            fault ->
-                running && !rounds.hadMissedFailover(Objects.requireNonNull(fault.startMillis())))
-        .toList();
+    return !running || context.processMonitor().hasSilentAgent()
+        ? List.of()
+        : context.processMonitor().listFaults();
+  }
+
+  /** See {@link RoundSequence#publishRemainder}. */
+  CompletableFuture<Boolean> publishRemainder() {
+    return observing ? rounds.publishRemainder() : CompletableFuture.completedFuture(false);
+  }
+
+  RoundSequence getRounds() {
+    return rounds;
   }
 
   List<RoundObservation> listFinishedRounds() {
@@ -111,8 +114,10 @@ final class LoadPhase {
           context.monitor().startPolling(setup.statuses(), takeover, loadStart.hasWorkerPosition());
           context.processMonitor().startRecording();
           context.events().startSamplingClocks();
+          context.machines().startProbing(rounds::listBegunRounds);
+          observing = true;
         };
-    context.serverChanges().setBaseline(setup.servers());
+    context.serverChanges().setBaseline(setup.servers(), rounds::publishOpenRound);
     metrics.markLoadStart();
     return loadStart
         .recoverPosition()
@@ -174,6 +179,9 @@ final class LoadPhase {
         .runRounds(new RoundSchedule(loadStart.getSettings()), originMillis, this::awaitLoadEnd)
         .thenCompose(
             end -> {
+              if (end.earlyEnd() != null) {
+                processListener.accept(context.processMonitor().getReport());
+              }
               harnessFaults.cancelPendingFaults();
               return harnessFaults
                   .awaitSteps()
@@ -183,29 +191,12 @@ final class LoadPhase {
   }
 
   /**
-   * Leaves a failure that ended the rounds with the agents, where it outlasts the ledger. A
-   * replacement controller also publishes any other end, because it has observed more than its
-   * predecessor did.
+   * A replacement controller publishes the end, because it has observed more than its predecessor.
    */
   private CompletableFuture<Report> publishEnd(Report report) {
-    if (report.end().failure() != null) {
-      return publishFailure(report).thenApply(unused -> report);
-    }
     return context.log().getRecoveredMillis() > 0 && rounds.hasFaultBegun()
         ? rounds.publishEnd(report.end()).thenApply(unused -> report)
         : CompletableFuture.completedFuture(report);
-  }
-
-  private CompletableFuture<?> publishFailure(Report report) {
-    publishingFailure = true;
-    return context
-        .processMonitor()
-        .awaitRepliesOrLosses()
-        // An agent that has just resumed holds the record of the pause that explains the failure.
-        .thenCompose(unused -> context.events().readAllEvents())
-        .thenCompose(unused -> rounds.publishEnd(report.end()))
-        .thenRun(() -> publishingFailure = false)
-        .thenRun(() -> processListener.accept(context.processMonitor().getReport()));
   }
 
   private CompletableFuture<Void> awaitLoadEnd() {

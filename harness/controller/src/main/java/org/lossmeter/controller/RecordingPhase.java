@@ -1,23 +1,29 @@
 package org.lossmeter.controller;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.cluster.FinalRead;
 import org.lossmeter.controller.cluster.PrimaryRead;
+import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.StoredRows;
+import org.lossmeter.controller.port.WrittenRecording;
 import org.lossmeter.controller.round.Round;
 import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
+import org.lossmeter.controller.round.RoundSequence;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.SegmentId;
@@ -25,27 +31,40 @@ import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.rules.trial.EarlyEndRules;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 
 /**
  * Seals the ledger, reads the primary and stages the recording. The sealed outcomes are recorded
  * even if the read fails.
  */
 final class RecordingPhase {
+  private static final LogKey<ReadFailure> READ_FAILURE =
+      new LogKey<>("final-read/failure", ReadFailure.class);
+
   private final TrialContext context;
   private final ControllerPorts ports;
   private final MetricsRecorder metrics;
   private final ClusterSetup.Result setup;
   private final LoadPhase.Result load;
+  private final RoundSequence sequence;
   private final List<RoundReport> rounds;
+  private final FinalReadCopies copies;
   private LoadObservation sealedLoad;
+  private @Nullable ReadFailure readFailure;
+
+  /** A final read that failed while every machine answered. */
+  record ReadFailure(Invalidity invalidity, RoundsFailure operation) {}
 
   RecordingPhase(
       TrialContext context,
       ControllerPorts ports,
       MetricsRecorder metrics,
       ClusterSetup.Result setup,
-      LoadPhase.Result load) {
+      LoadPhase.Result load,
+      RoundSequence sequence) {
+    this.sequence = sequence;
     this.context = context;
     this.ports = ports;
     this.metrics = metrics;
@@ -53,6 +72,12 @@ final class RecordingPhase {
     this.load = load;
     this.rounds = load.rounds();
     this.sealedLoad = load.totalLoad();
+    this.copies = new FinalReadCopies(context, ports.recording());
+  }
+
+  /** See {@link FinalReadCopies#hasUnstoredFindings}. */
+  CompletableFuture<Boolean> hasUnstoredFindings() {
+    return copies.hasUnstoredFindings();
   }
 
   /** Returns the checksums of the staged recording. */
@@ -69,52 +94,84 @@ final class RecordingPhase {
     metrics.endPhase("seal");
     context.progress().enterPhase(Phase.FINAL_READ, "reading the primary's state and log");
     RoundObservation lastRound = rounds.get(rounds.size() - 1).observation();
-    PrimaryRead<FinalRead> finalRead =
-        new PrimaryRead<>(
-            context,
-            Round.createSettleCondition(context, lastRound),
-            lastRound.steps(),
-            load.report()::harnessSteps,
-            node -> FinalRead.readNode(context, ports.recording(), node));
+    Supplier<CompletableFuture<PrimaryRead.Result<FinalRead>>> finalRead =
+        () ->
+            new PrimaryRead<>(
+                    context,
+                    Round.createSettleCondition(context, lastRound),
+                    lastRound.steps(),
+                    load.report()::harnessSteps,
+                    node -> FinalRead.readNode(context, ports.recording(), node))
+                .readPrimary();
     return ports
         .recording()
         .replayStreams(seal)
         .thenAccept(
             outcomes -> sealedLoad = context.workers().addSealedWrites(load.totalLoad(), outcomes))
-        .thenCombine(
-            finalRead
-                .readPrimary()
-                .thenCompose(read -> repeatAfterPause(finalRead, read, lastRound)),
-            (unused, read) -> read);
+        .thenCombine(readOrAdoptFailure(finalRead, lastRound), (unused, read) -> read);
   }
 
-  /**
-   * A paused machine can hold up the failover for longer than the read waits. Once it is back, the
-   * failover tool gets its deadline again, unless that had passed before the pause.
-   */
-  private CompletableFuture<PrimaryRead.Result<FinalRead>> repeatAfterPause(
-      PrimaryRead<FinalRead> finalRead,
-      PrimaryRead.Result<FinalRead> read,
+  /** A replacement controller does not repeat a read that the database has failed. */
+  private CompletableFuture<PrimaryRead.Result<FinalRead>> readOrAdoptFailure(
+      Supplier<CompletableFuture<PrimaryRead.Result<FinalRead>>> finalRead,
       RoundObservation round) {
-    StepObservation first = round.findFirstInjection().orElse(null);
-    if (read.failure() == null || first == null || context.plan().settings().mayFailMachines()) {
-      return CompletableFuture.completedFuture(read);
+    ReadFailure recovered = context.log().findRecovered(READ_FAILURE).orElse(null);
+    if (recovered != null) {
+      return publishFailure(recovered);
     }
-    Duration deadline = context.getFailoverSettings().deadline();
-    long dueMillis =
-        Objects.requireNonNullElseGet(round.effectsEndMillis(), context.clock()::getMillis)
-            + deadline.toMillis();
+    long startMillis = context.clock().getMillis();
     return context
-        .processMonitor()
-        .awaitRepliesOrLosses()
+        .machines()
+        .repeatIfInterrupted(finalRead, read -> read.failure() == null)
         .thenCompose(
-            unused ->
-                context.processMonitor().hasOnlyPausedBetween(first.startMillis(), dueMillis)
-                    ? context
-                        .monitor()
-                        .waitUntil(deadline, () -> context.monitor().listPrimaries().size() == 1)
-                        .thenCompose(found -> finalRead.readPrimary())
-                    : CompletableFuture.completedFuture(read));
+            read -> {
+              Invalidity failure = read.failure();
+              if (failure == null || !isFailureOfDatabase(failure, round)) {
+                return CompletableFuture.completedFuture(read);
+              }
+              RoundsFailure operation =
+                  new RoundsFailure(
+                      EarlyEndRules.classifyRead(failure, /* scanStarted= */ true),
+                      startMillis,
+                      context.clock().getMillis());
+              return context
+                  .log()
+                  .decideValue(READ_FAILURE, new ReadFailure(failure, operation))
+                  .thenCompose(this::publishFailure);
+            });
+  }
+
+  private boolean isFailureOfDatabase(Invalidity failure, RoundObservation round) {
+    return sequence.hasFaultBegun()
+        && context.machines().listFailures().isEmpty()
+        && (failure.reason() == Reason.FINAL_READ_FAILED
+            || !HarnessFailureRules.mayLackPrimary(round));
+  }
+
+  private CompletableFuture<PrimaryRead.Result<FinalRead>> publishFailure(ReadFailure failure) {
+    readFailure = failure;
+    return sequence
+        .recordFailure(addFailure(failure))
+        .thenApply(unused -> PrimaryRead.Result.ofFailure(failure.invalidity()));
+  }
+
+  private RoundSequence.End addFailure(ReadFailure failure) {
+    RoundSequence.End end = load.report().end();
+    return end.failure() != null
+        ? end
+        : new RoundSequence.End(
+            end.unreadRound(),
+            "the final read failed: " + failure.invalidity().detail(),
+            end.interrupted(),
+            failure.operation());
+  }
+
+  /** The rules would attribute the failed read to a machine that did not cause it. */
+  private RoundSequence.End describeEnd() {
+    return readFailure != null
+            && context.machines().hasFailedBetween(Long.MIN_VALUE, Long.MAX_VALUE)
+        ? addFailure(readFailure)
+        : load.report().end();
   }
 
   private CompletableFuture<String> storeFiles(
@@ -123,25 +180,30 @@ final class RecordingPhase {
     metrics.endPhase("final_read");
     context.progress().enterPhase(Phase.RECORDING, "storing the recording");
     CompletableFuture<List<Event>> events = context.events().readAllEvents();
-    FinalReadCopies copies = new FinalReadCopies(context, ports.recording());
+
     CompletableFuture<Map<SegmentId, List<AgentPort>>> earlierCopies = copies.listEarlierCopies();
     return CompletableFuture.allOf(
             context.processMonitor().awaitRepliesOrLosses(), events, earlierCopies)
-        .thenCompose(
-            unused ->
-                ports
-                    .recording()
-                    .writeRecording(
-                        createRecord(seal, read, roles),
-                        events.join(),
-                        read.failure() == null,
-                        listStoredReads()))
+        .thenCompose(unused -> writeRecording(createRecord(seal, read, roles), events.join()))
         .thenCompose(
             written ->
                 CompletableFuture.allOf(
                         copies.publishAndCompare(written.recording(), earlierCopies.join()),
                         written.checksums().thenCompose(ports.recording()::stageRecording))
                     .thenCompose(unused -> written.checksums()));
+  }
+
+  private CompletableFuture<WrittenRecording> writeRecording(
+      TrialRecord trial, List<Event> events) {
+    List<Event> deadlineEvents =
+        sequence.listDeadlineEvents(Objects.requireNonNull(trial.observations()).rounds());
+    return ports
+        .recording()
+        .writeRecording(
+            trial,
+            Stream.concat(events.stream(), deadlineEvents.stream()).toList(),
+            trial.invalidity() == null,
+            listStoredReads());
   }
 
   private Map<String, StoredRows> listStoredReads() {
@@ -157,7 +219,7 @@ final class RecordingPhase {
     Observations observations =
         records
             .createObservations(
-                roles, rounds, load.report().harnessSteps(), sealedLoad, load.report().end())
+                roles, rounds, load.report().harnessSteps(), sealedLoad, describeEnd())
             .withRounds(
                 rounds.stream()
                     .map(round -> round.completeObservation(load.totalLoad(), read.read()))

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.agents.EventCollector;
+import org.lossmeter.controller.agents.MachineMonitor;
 import org.lossmeter.controller.agents.ProcessMonitor;
 import org.lossmeter.controller.agents.ProgressReporter;
 import org.lossmeter.controller.async.LoadClock;
@@ -27,6 +28,7 @@ public record TrialContext(
     ControllerLog log,
     AgentGroup agents,
     ProcessMonitor processMonitor,
+    MachineMonitor machines,
     EventCollector events,
     WorkerGroup workers,
     ClusterPort cluster,
@@ -41,13 +43,15 @@ public record TrialContext(
     ControllerLog log = new ControllerLog(ports.ledger(), ports.recording(), clock);
     WorkerGroup workers = new WorkerGroup(plan, timers, clock, ports.workers());
     AgentGroup agents = new AgentGroup(plan, timers, ports.agents());
+    ProcessMonitor processMonitor = new ProcessMonitor(plan, agents, timers, clock, log);
     return new TrialContext(
         plan,
         timers,
         clock,
         log,
         agents,
-        new ProcessMonitor(plan, agents, timers, clock, log),
+        processMonitor,
+        new MachineMonitor(plan, agents, processMonitor, timers, clock),
         new EventCollector(agents, timers, clock, log),
         workers,
         ports.cluster(),

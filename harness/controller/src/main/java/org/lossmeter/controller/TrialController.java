@@ -14,12 +14,14 @@ import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.agents.ProcessReport;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.ClusterSetup;
+import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.log.ControllerLog;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.ledger.SupersededException;
 import org.lossmeter.recording.Invalidity;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
@@ -33,6 +35,7 @@ import org.lossmeter.settings.AttemptPlan;
  */
 public final class TrialController {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PUBLICATION_TIMEOUT = Duration.ofMinutes(2);
 
   private static final LogKey<ClusterSetup.Result> SETUP_END =
       new LogKey<>("setup/end", ClusterSetup.Result.class);
@@ -46,9 +49,11 @@ public final class TrialController {
   private final CompletableFuture<Void> outcome = new CompletableFuture<>();
 
   private final CompletableFuture<Invalidity> machineFailure = new CompletableFuture<>();
+  private final CompletableFuture<Void> majorityLoss = new CompletableFuture<>();
   private boolean logRecovered;
   private final ProcessGraph topology;
   private @Nullable LoadPhase loadPhase;
+  private @Nullable RecordingPhase recordingPhase;
 
   public TrialController(AttemptPlan plan, ControllerPorts ports) {
     this.ports = ports;
@@ -75,7 +80,7 @@ public final class TrialController {
         .thenCompose(
             abort ->
                 abort
-                    .map(this::confirmMajority)
+                    .map(this::concludeAbort)
                     .orElseGet(() -> CompletableFuture.completedFuture(abort)))
         .thenApply(this::finishAttempt)
         .whenComplete((progress, failure) -> timers.cancelAll());
@@ -86,15 +91,69 @@ public final class TrialController {
     context.processMonitor().updatePlan(plan);
   }
 
-  /** The finished rounds keep their verdicts only if the ledger has never lost its majority. */
-  private CompletableFuture<Optional<Invalidity>> confirmMajority(Invalidity abort) {
-    if (abort.cause() == null || loadPhase == null || loadPhase.listFinishedRounds().isEmpty()) {
+  /**
+   * The result of an aborted attempt comes from its segments, so they must have all that the ledger
+   * has decided. Without its majority, the ledger may never answer.
+   */
+  private CompletableFuture<Optional<Invalidity>> concludeAbort(Invalidity abort) {
+    LoadPhase load = loadPhase;
+    if (load == null) {
       return CompletableFuture.completedFuture(Optional.of(abort));
+    }
+    Timers timers = context.timers();
+    if (abort.reason() == Reason.LEDGER_MAJORITY_LOST) {
+      majorityLoss.complete(null);
+    }
+    return CompletableFuture.anyOf(
+            timers.awaitReply(context.log().closeLog(), HarnessFailureRules.AGENT_LEASE),
+            majorityLoss)
+        .exceptionally(timeout -> null)
+        .thenCompose(unused -> timers.awaitDelay(Duration.ZERO))
+        .thenCompose(unused -> publishRemainder(load))
+        .handle(
+            (unstored, failure) ->
+                confirmMajority(redateFailure(abort))
+                    // A history that the ledger holds and that cannot be judged may have a finding.
+                    .thenApply(
+                        confirmed ->
+                            (failure == null ? unstored : confirmed.majorityConfirmed())
+                                ? InvalidityRules.describeUnstoredFindings(abort)
+                                : confirmed))
+        .thenCompose(result -> result.thenApply(Optional::of));
+  }
+
+  /** Returns whether the attempt has a finding that no agent could store. */
+  private CompletableFuture<Boolean> publishRemainder(LoadPhase load) {
+    Timers timers = context.timers();
+    CompletableFuture<Boolean> history =
+        timers
+            .awaitReply(load.publishRemainder(), PUBLICATION_TIMEOUT)
+            .applyToEither(
+                majorityLoss
+                    .thenCompose(lost -> timers.awaitDelay(AgentGroup.REPLY_TIMEOUT))
+                    .thenApply(unused -> false),
+                Function.identity());
+    return recordingPhase == null
+        ? history
+        : recordingPhase
+            .hasUnstoredFindings()
+            .thenCompose(unstored -> unstored ? CompletableFuture.completedFuture(true) : history);
+  }
+
+  /** The ledger may have decided a further round since the failure was found. */
+  private Invalidity redateFailure(Invalidity abort) {
+    return abort.equals(machineFailure.getNow(null)) ? findFatalFailure().orElse(abort) : abort;
+  }
+
+  /** The finished rounds keep their verdicts only if the ledger has never lost its majority. */
+  private CompletableFuture<Invalidity> confirmMajority(Invalidity abort) {
+    if (abort.cause() == null || loadPhase == null || loadPhase.listFinishedRounds().isEmpty()) {
+      return CompletableFuture.completedFuture(abort);
     }
     return context
         .timers()
         .awaitReply(ports.ledger().confirmMajority(), AgentGroup.REPLY_TIMEOUT)
-        .handle((unused, failure) -> Optional.of(abort.withMajorityConfirmed(failure == null)));
+        .handle((unused, failure) -> abort.withMajorityConfirmed(failure == null));
   }
 
   private AttemptProgress finishAttempt(Optional<Invalidity> abort) {
@@ -122,12 +181,15 @@ public final class TrialController {
                   .confirmMajorityLoss(processes)
                   .thenAccept(loss -> loss.ifPresent(this::reportMajorityLoss)));
     }
-    if (loadPhase != null && !context.plan().settings().mayFailMachines()) {
-      new HarnessFailureRules(
-              topology, loadPhase.listInterruptingFaults(), loadPhase.listFinishedRounds())
-          .findFatalFailure()
-          .ifPresent(machineFailure::complete);
-    }
+    findFatalFailure().ifPresent(machineFailure::complete);
+  }
+
+  private Optional<Invalidity> findFatalFailure() {
+    return loadPhase == null || context.plan().settings().mayFailMachines()
+        ? Optional.empty()
+        : new HarnessFailureRules(
+                topology, loadPhase.listInterruptingFaults(), loadPhase.listFinishedRounds())
+            .findFatalFailure();
   }
 
   private HarnessFailureRules createFailureRules() {
@@ -163,26 +225,32 @@ public final class TrialController {
                       context.progress().publishProgress();
                       return CompletableFuture.completedFuture(false);
                     }));
-    return log.recoverEntries()
+    CompletableFuture<Void> recovery = log.recoverEntries();
+    new HarnessFaults(context).revertLedgerEffects(recovery);
+    return recovery
         .thenRun(() -> logRecovered = true)
         .thenCompose(unused -> log.computeOnce(SETUP_END, new ClusterSetup(context)::setUpCluster))
         .thenCompose(
             setup -> {
-              loadPhase =
+              LoadPhase phase =
                   new LoadPhase(context, ports.recording(), setup, metrics, this::checkProcesses);
-              return loadPhase
+              loadPhase = phase;
+              return phase
                   .runLoad(publishedMillis, log.findRecovered(SETUP_END).isPresent())
                   .thenCompose(
-                      load ->
-                          log.computeOnce(
-                              CHECKSUMS,
-                              new RecordingPhase(context, ports, metrics, setup, load)
-                                  ::stageRecording));
+                      load -> {
+                        RecordingPhase last =
+                            new RecordingPhase(
+                                context, ports, metrics, setup, load, phase.getRounds());
+                        recordingPhase = last;
+                        return log.computeOnce(CHECKSUMS, last::stageRecording);
+                      });
             })
         .thenCompose(ports.recording()::commitRecording);
   }
 
   private void reportMajorityLoss(String detail) {
+    majorityLoss.complete(null);
     outcome.completeExceptionally(new MajorityLostException(detail));
   }
 

@@ -18,6 +18,7 @@ import org.lossmeter.settings.topology.Link;
  * Everything that the processes of one attempt must agree on.
  *
  * @param formerControllerAgents the agent that each move took the controller from, in order
+ * @param controllerSilenceMillis for how long the last of those had been silent at the move
  * @param formerLedgerNodes the ledger node that each replacement took out, in order
  * @param managerPassword guards a failover tool's API that can run programs. Unlike {@code token},
  *     it is not given to the user.
@@ -33,6 +34,7 @@ public record AttemptPlan(
     int controllerGeneration,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Endpoint> formerControllerAgents,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long controllerSilenceMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<ProcessPlan> formerLedgerNodes,
     @Nullable ServerCertificate certificate,
@@ -56,6 +58,7 @@ public record AttemptPlan(
         proxies,
         controllerGeneration,
         List.of(),
+        0,
         List.of(),
         null,
         UUID.randomUUID().toString());

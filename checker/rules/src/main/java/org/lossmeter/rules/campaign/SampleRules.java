@@ -57,14 +57,8 @@ public final class SampleRules {
       }
       if (reasons.contains(Reason.HARNESS_STALLED)
           && !hasOnlyReasons()
-          && hasOnlyReasons(
-              Reason.UNCOVERED_ABSENT,
-              Reason.NOT_SETTLED,
-              Reason.UNREAD_PRIMARY,
-              Reason.RESTORE_FAILED,
-              Reason.ROUND_READ_FAILED)) {
-        return LossBounds.ZERO.equals(bounds)
-                && hasOnlyReasons(Reason.NOT_SETTLED, Reason.RESTORE_FAILED)
+          && lacksOnlyVerification()) {
+        return LossBounds.ZERO.equals(bounds) && hasOnlyReasons(Reason.NOT_SETTLED)
             ? RoundClass.EXCLUDED
             : RoundClass.UNCOVERED;
       }
@@ -74,12 +68,7 @@ public final class SampleRules {
     }
 
     private boolean lacksOnlyVerification() {
-      return hasOnlyReasons(
-          Reason.UNCOVERED_ABSENT,
-          Reason.NOT_SETTLED,
-          Reason.UNREAD_PRIMARY,
-          Reason.NO_PRIMARY,
-          Reason.MULTIPLE_PRIMARIES);
+      return hasOnlyReasons(Reason.UNCOVERED_ABSENT, Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY);
     }
 
     private boolean hasOnlyUncoveredWrites() {

@@ -39,7 +39,13 @@ public final class UncommittedHistory {
     Invalidity invalidity = Objects.requireNonNull(trial.invalidity());
     Recording sealed = findGreatestFinalLoss(segments).orElse(null);
     if (sealed != null) {
-      return sealed.withTrial(sealed.trial().withInvalidity(invalidity.withAfterFinalRead(true)));
+      // A machine that failed after the final read disturbed no round.
+      Invalidity afterRead =
+          invalidity
+              .withAfterFinalRead(true)
+              .withFirstDisturbedRound(null)
+              .withDisturbedRounds(List.of());
+      return sealed.withTrial(sealed.trial().withInvalidity(afterRead));
     }
     int roundCount = segments.getIndex().countRounds();
     if (roundCount == 0) {

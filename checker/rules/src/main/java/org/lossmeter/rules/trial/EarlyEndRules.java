@@ -13,15 +13,15 @@ import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
 
 /**
- * Attributes the failure that ended the rounds to the last of them, unless a recorded event
- * explains it. A successful final read does not.
+ * Attributes the failure that ended the rounds to the last of them, unless a step or a promotion
+ * explains it. Neither a successful final read nor a failed machine does, because the controller
+ * records only failures during which the machines answered.
  */
-public record EarlyEndRules(
-    Observations observed, HarnessFailureRules harness, RoundsFailure failure) {
+public record EarlyEndRules(Observations observed, RoundsFailure failure) {
   static Optional<EarlyEndRules> of(TrialRecord trial) {
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
     return Optional.ofNullable(observed.roundsFailure())
-        .map(found -> new EarlyEndRules(observed, HarnessFailureRules.of(trial), found));
+        .map(found -> new EarlyEndRules(observed, found));
   }
 
   /** {@code scanStarted} is whether any attempt of the read got the workers' checkpoints. */
@@ -40,7 +40,7 @@ public record EarlyEndRules(
   }
 
   Optional<ReasonDetail> findDeficiency() {
-    if (hasMachineFailure() || hasHarnessStepOnPath()) {
+    if (hasHarnessStepOnPath()) {
       return Optional.empty();
     }
     return switch (failure.kind()) {
@@ -55,13 +55,6 @@ public record EarlyEndRules(
     };
   }
 
-  private boolean hasMachineFailure() {
-    int number = observed.rounds().size();
-    long roundStartMillis =
-        number <= 1 ? Long.MIN_VALUE : observed.getRound(number - 1).findEndMillis();
-    return harness.hasFailedBetween(roundStartMillis, failure.endMillis());
-  }
-
   /** A planned harness fault can keep the controller from the database. */
   private boolean hasHarnessStepOnPath() {
     return observed.harnessSteps().stream()
@@ -70,7 +63,7 @@ public record EarlyEndRules(
                 step.startMillis() <= failure.endMillis()
                     && step.lastsBeyond(failure.startMillis()))
         .flatMap(step -> step.targets().stream())
-        .anyMatch(target -> harness.topology().hasKind(target, ProcessKind.CONTROLLER));
+        .anyMatch(target -> observed.topology().hasKind(target, ProcessKind.CONTROLLER));
   }
 
   /** A failover between rounds is an unplanned event, whose primary the final read verifies. */

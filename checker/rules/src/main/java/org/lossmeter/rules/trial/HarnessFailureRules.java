@@ -104,7 +104,9 @@ public record HarnessFailureRules(
    * Adds the evidence, if any, that a failed machine caused the error or timeout {@code failure}.
    */
   public Invalidity attributeError(Invalidity failure) {
-    if (failure.cause() != null || failure.reason() == Reason.LEDGER_MAJORITY_LOST) {
+    if (failure.cause() != null
+        || (failure.reason() != Reason.HARNESS_FAILED
+            && failure.reason() != Reason.DEADLINE_MISSED)) {
       return failure;
     }
     return attributeTo(
@@ -120,7 +122,7 @@ public record HarnessFailureRules(
   public static Invalidity attributeReadFailure(TrialRecord trial, Invalidity failure) {
     if (failure.reason() == Reason.FINAL_READ_FAILED
         && EarlyEndRules.of(trial).flatMap(EarlyEndRules::findDeficiency).isPresent()) {
-      // The database had already failed while every machine worked.
+      // The database had already failed while every machine answered.
       return failure;
     }
     HarnessFailureRules rules = of(trial);
@@ -181,7 +183,17 @@ public record HarnessFailureRules(
     return failure.withDisturbedRounds(numbers);
   }
 
-  boolean hasFailedBetween(long startMillis, long endMillis) {
+  /** Returns the failures of needed machines since the read before the last round. */
+  public List<UnplannedFault> listFailuresOfLastRound() {
+    return streamFailures(ProcessKind.LEDGER).filter(this::reachesLastRound).toList();
+  }
+
+  /** Returns whether a step that failed explains why {@code round} has no single primary. */
+  public static boolean mayLackPrimary(RoundObservation round) {
+    return findFailedStep(round).or(() -> findStalledPromotion(round)).isPresent();
+  }
+
+  public boolean hasFailedBetween(long startMillis, long endMillis) {
     return streamFailures(ProcessKind.LEDGER)
         .anyMatch(fault -> fault.overlaps(startMillis, endMillis));
   }
@@ -190,7 +202,7 @@ public record HarnessFailureRules(
    * Returns whether the cluster had used up {@code failover.deadline} for {@code round} by {@code
    * millis}, and had no single primary. No later failure of the harness explains that.
    */
-  public static boolean hadMissedFailover(
+  static boolean hadMissedFailover(
       RoleHistory history, RoundObservation round, long deadlineMillis, long millis) {
     return round.read() == null
         && round.effectsEndMillis() != null

@@ -41,6 +41,12 @@ public final class InvalidityRules {
     return new Invalidity(Reason.FINAL_READ_FAILED, detail);
   }
 
+  /** Replaces {@code abort}, whose cause would let a rerun replace the attempt. */
+  public static Invalidity describeUnstoredFindings(Invalidity abort) {
+    return describeFailedRead(
+        abort.detail() + ", and no agent could store reads that may have found a loss");
+  }
+
   public static Invalidity describeUnreachableSuccessors(
       String formerPrimary, List<String> successors) {
     return new Invalidity(

@@ -9,14 +9,19 @@ import org.lossmeter.result.Reasons;
 
 /**
  * Finds a round whose {@code failover.deadline} passed without a single primary. If the round is
- * read after all, its failover was only late, and its closed segment has no such event.
+ * read after all and no machine has failed, its failover was only late, and it has no such event.
  */
 final class MissedFailoverRule {
   private MissedFailoverRule() {}
 
-  static void checkLastRound(Rounds rounds, Reasons reasons) {
+  static void checkRound(Rounds rounds, int number, Reasons reasons) {
+    long startMillis =
+        number == 1 ? Long.MIN_VALUE : rounds.observations.getRound(number - 1).findEndMillis();
+    long endMillis = rounds.observations.getRound(number).findEndMillis();
     for (Event event : rounds.recording.events()) {
-      if (event.kind().equals(EventKinds.DEADLINE_EXPIRED)) {
+      if (event.kind().equals(EventKinds.DEADLINE_EXPIRED)
+          && event.readNumber(Event.MILLIS, 0) > startMillis
+          && event.readNumber(Event.MILLIS, 0) <= endMillis) {
         List<String> primaries =
             rounds.history.listPrimaries(event.readNumber(Event.MILLIS, 0)).stream()
                 .map(RoleObservation::node)

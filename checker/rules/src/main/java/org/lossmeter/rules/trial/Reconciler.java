@@ -105,7 +105,8 @@ public final class Reconciler {
     int lastNumber = rounds.recordedRoundCount;
     if (lastNumber > 0 && findings.stream().noneMatch(round -> round.number() == lastNumber)) {
       Reasons reasons = new Reasons();
-      checkLastRound(rounds, reasons);
+      checkEarlyEnd(rounds, reasons);
+      MissedFailoverRule.checkRound(rounds, lastNumber, reasons);
       if (!reasons.listReasons().isEmpty()) {
         findings.add(reasons.toFindings(lastNumber, /* finished= */ false));
       }
@@ -130,10 +131,8 @@ public final class Reconciler {
         rounds.recording, kept, rounds.splitByRound(classes.getIdentities(WriteClass.LOST)));
   }
 
-  /** These rules need no read. */
-  private static void checkLastRound(Rounds rounds, Reasons reasons) {
+  private static void checkEarlyEnd(Rounds rounds, Reasons reasons) {
     EarlyEndRules.of(rounds.recording.trial()).ifPresent(end -> end.checkFailure(reasons));
-    MissedFailoverRule.checkLastRound(rounds, reasons);
   }
 
   /** A round's verdict can be trusted to be zero loss only {@code withEvidence}. */
@@ -158,8 +157,9 @@ public final class Reconciler {
       unverified.checkRound(number, observed.read() != null || rounds.hasFinalRead(), reasons);
       rounds.checkOlderRows(number, reasons);
       if (number == rounds.recordedRoundCount) {
-        checkLastRound(rounds, reasons);
+        checkEarlyEnd(rounds, reasons);
       }
+      MissedFailoverRule.checkRound(rounds, number, reasons);
       if (withEvidence) {
         rules.checkEvidence(reasons);
       } else if (observed.read() != null && observed.findFirstInjection().isPresent()) {
@@ -169,9 +169,7 @@ public final class Reconciler {
         rules.checkUnplannedEvents(reasons);
       }
       new StallRules(observed, rounds.observations.roles(), rounds.agentPauses)
-          .explainReasons(
-              reasons,
-              number == rounds.recordedRoundCount ? rounds.observations.roundsFailure() : null);
+          .explainReasons(reasons);
       Verdict verdict = VerdictRules.decideVerdict(counts, reasons.listReasons());
       LossBounds bounds = VerdictRules.computeLossBounds(counts, unverified.countInRound(number));
       Optional<RoleObservation> oldPrimary = rules.findOldPrimary();

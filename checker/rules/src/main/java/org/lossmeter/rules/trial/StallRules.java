@@ -1,18 +1,13 @@
 package org.lossmeter.rules.trial;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.result.ReasonDetail;
 import org.lossmeter.result.Reasons;
@@ -26,58 +21,38 @@ import org.lossmeter.result.Reasons;
 record StallRules(RoundObservation round, List<RoleObservation> roles, List<Event> agentPauses) {
   private record Stall(String description, long startMillis, long endMillis) {}
 
-  /**
-   * Must follow every other rule of the round. {@code failure} is what ended the rounds, if this
-   * round is the last.
-   */
-  void explainReasons(Reasons reasons, @Nullable RoundsFailure failure) {
+  /** Must follow every other rule of the round. */
+  void explainReasons(Reasons reasons) {
     if (round.steps().stream()
         .anyMatch(step -> step.failure() == StepObservation.Failure.TIMED_OUT)) {
       return;
     }
-    List<Optional<Stall>> explanations = new ArrayList<>();
-    if (!Collections.disjoint(
-        reasons.listReasons(), List.of(Reason.RESTORE_FAILED, Reason.ROUND_READ_FAILED))) {
-      explanations.add(Optional.ofNullable(failure).flatMap(this::findPauseDuring));
-    }
-    if (!Collections.disjoint(
-        reasons.listReasons(), List.of(Reason.NOT_SETTLED, Reason.UNREAD_PRIMARY))) {
-      explanations.add(findStallDuringFault());
-    }
-    // The one reason exempts all of them, so each needs its own stall.
-    if (explanations.stream().allMatch(Optional::isPresent)) {
-      explanations.forEach(
-          stall -> reasons.add(ReasonDetail.HARNESS_STALLED, stall.orElseThrow().description()));
+    // The controller repeats the wait for a settled primary after a pause, but never a step.
+    if (reasons.listReasons().contains(Reason.NOT_SETTLED)) {
+      explainBy(streamStalledSteps(), reasons);
+    } else if (reasons.listReasons().contains(Reason.UNREAD_PRIMARY)) {
+      explainBy(
+          Stream.of(streamStalledSteps(), streamAgentPauses(), streamControllerGaps())
+              .flatMap(stalls -> stalls),
+          reasons);
     }
   }
 
-  private Optional<Stall> findStallDuringFault() {
-    if (round.findFirstInjection().isEmpty()) {
-      return Optional.empty();
+  private void explainBy(Stream<Stall> stalls, Reasons reasons) {
+    StepObservation first = round.findFirstInjection().orElse(null);
+    if (first == null) {
+      return;
     }
     // An effect that never ended is a timeout after the last step, which no earlier stall explains.
     long fromMillis =
         round.effectsEndMillis() == null
             ? round.steps().get(round.steps().size() - 1).startMillis()
-            : round.findFirstInjection().orElseThrow().startMillis();
-    return Stream.of(streamStalledSteps(), streamAgentPauses(), streamControllerGaps())
-        .flatMap(stalls -> stalls)
+            : first.startMillis();
+    stalls
         .filter(
             stall -> stall.endMillis() >= fromMillis && stall.startMillis() < round.findEndMillis())
-        .findFirst();
-  }
-
-  /** An operation is retried, so a pause explains its failure only if it took half of that time. */
-  private Optional<Stall> findPauseDuring(RoundsFailure failure) {
-    long failureMillis = failure.endMillis() - failure.startMillis();
-    return streamAgentPauses()
-        .filter(
-            stall ->
-                2
-                        * (Math.min(stall.endMillis(), failure.endMillis())
-                            - Math.max(stall.startMillis(), failure.startMillis()))
-                    >= failureMillis)
-        .findFirst();
+        .findFirst()
+        .ifPresent(stall -> reasons.add(ReasonDetail.HARNESS_STALLED, stall.description()));
   }
 
   private Stream<Stall> streamStalledSteps() {

@@ -57,7 +57,19 @@ public final class SegmentList implements SegmentSource {
     return segments.isEmpty() ? List.of() : reconcile(InvalidityRules.UNFINISHED).roundFindings();
   }
 
-  TrialResult reconcile(Invalidity invalidity) {
+  /** Returns the segments without those of a final read. */
+  public SegmentList selectUnsealed() {
+    SegmentList unsealed = new SegmentList();
+    listSegments().stream()
+        .filter(segment -> segment.id().kind() != SegmentId.Kind.SEALED)
+        .forEach(unsealed::addSegment);
+    return unsealed;
+  }
+
+  /**
+   * Returns the result of an attempt that ends with {@code invalidity}, and without a recording.
+   */
+  public TrialResult reconcile(Invalidity invalidity) {
     TrialRecord trial =
         segments
             .firstEntry()

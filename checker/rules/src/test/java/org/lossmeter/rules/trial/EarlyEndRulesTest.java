@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
@@ -47,15 +48,16 @@ class EarlyEndRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "AGENT_RESTARTED, worker-1, 8999, CLEAN",
-    "AGENT_RESTARTED, worker-1, 9000, UNRESOLVED",
-    "AGENT_RESTARTED, ledger-1, 8000, UNRESOLVED",
-    "AGENT_UNREACHABLE, worker-1, 8000, UNRESOLVED"
+    "AGENT_RESTARTED, worker-1, 5100",
+    "AGENT_RESTARTED, worker-1, 8999",
+    "AGENT_RESTARTED, worker-1, 9000",
+    "AGENT_RESTARTED, ledger-1, 8000",
+    "AGENT_UNREACHABLE, worker-1, 8000"
   })
-  void onlyAnEarlierFailureOfANeededMachineExplainsARead(
-      UnplannedFault.Kind kind, String process, long startMillis, RoundClass expected) {
+  void noFailureOfAMachineExplainsARecordedFailure(
+      UnplannedFault.Kind kind, String process, long startMillis) {
     builder.unplannedFaults.add(new UnplannedFault(kind, process, "", startMillis, 9_500L));
-    assertThat(classifyRound(Kind.READ)).isEqualTo(expected);
+    assertThat(classifyRound(Kind.READ)).isEqualTo(RoundClass.UNRESOLVED);
   }
 
   @ParameterizedTest
@@ -91,8 +93,8 @@ class EarlyEndRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8000, HARNESS_FAILED", "9000, FINAL_READ_FAILED"})
-  void laterMachineFailureExplainsNoFinalRead(long startMillis, Reason expected) {
+  @ValueSource(longs = {8_000, 9_000})
+  void machineFailureExplainsNoFinalReadAfterARecordedFailure(long startMillis) {
     builder.roundsFailure = new RoundsFailure(Kind.READ, 5_200, 9_000);
     builder.unplannedFaults.add(
         new UnplannedFault(UnplannedFault.Kind.AGENT_LOST, "database-2", "", startMillis, 9_500L));
@@ -101,7 +103,7 @@ class EarlyEndRulesTest {
                     builder.build(builder.createRows()).trial(),
                     InvalidityRules.describeFailedRead("timeout"))
                 .reason())
-        .isEqualTo(expected);
+        .isEqualTo(Reason.FINAL_READ_FAILED);
   }
 
   @ParameterizedTest
@@ -117,8 +119,8 @@ class EarlyEndRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4000, true", "6000, false"})
-  void machineFailureOfAnEarlierRoundLeavesTheFinding(long millis, boolean expected) {
+  @ValueSource(longs = {4_000, 6_000})
+  void machineFailureLeavesTheFinding(long millis) {
     builder.addCleanRounds(1).roundsFailure = new RoundsFailure(Kind.RESTORE, 9_300, 12_000);
     builder.unplannedFaults.add(
         new UnplannedFault(
@@ -130,7 +132,7 @@ class EarlyEndRulesTest {
 
     assertThat(findings.number()).isEqualTo(2);
     assertThat(findings.finished()).isTrue();
-    assertThat(SampleRules.mayHaveLostWrites(findings)).isEqualTo(expected);
+    assertThat(SampleRules.mayHaveLostWrites(findings)).isTrue();
   }
 
   private RoundClass classifyRound(Kind kind) {

@@ -325,7 +325,7 @@ class EvidenceRulesTest {
   void gapInTheObservationsIsNoEvidenceOfSettling() {
     observeRole(10_000, OTHER, NodeRole.UNOBSERVED, 0);
     observeRole(17_000, OTHER, NodeRole.REPLICA, 2);
-    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED, Reason.HARNESS_STALLED);
+    assertThat(findReasons()).containsOnlyKeys(Reason.NOT_SETTLED);
   }
 
   @Test

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties;
@@ -16,7 +16,6 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
-import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.recording.observation.StepObservation.Failure;
 import org.lossmeter.result.ReasonDetail;
@@ -28,7 +27,6 @@ class StallRulesTest {
   private final List<Event> agentPauses = new ArrayList<>();
   private final Reasons reasons = new Reasons();
   private boolean external;
-  private @Nullable RoundsFailure roundsFailure;
 
   @Test
   void stalledStepExplainsAnUnsettledRound() {
@@ -39,24 +37,32 @@ class StallRulesTest {
   void agentPauseExplainsOnlyTheRoundThatItOverlaps() {
     addAgentPause(2_000, 9_000);
     addAgentPause(31_000, 40_000);
-    assertThat(isUnsettledRoundExplained(null)).isFalse();
+    assertThat(isUnreadPrimaryExplained(null)).isFalse();
 
     addAgentPause(9_500, 21_500);
-    assertThat(isUnsettledRoundExplained(null)).isTrue();
+    assertThat(isUnreadPrimaryExplained(null)).isTrue();
   }
 
   @Test
-  void controllerGapExplainsAnUnsettledRound() {
+  void controllerGapExplainsAnUnreadPrimary() {
     roles.add(RoleObservation.ofGap(12_000, "database-1", false));
 
-    assertThat(isUnsettledRoundExplained(null)).isTrue();
+    assertThat(isUnreadPrimaryExplained(null)).isTrue();
+  }
+
+  @Test
+  void noPauseExplainsAnUnsettledRound() {
+    addAgentPause(9_500, 21_500);
+    roles.add(RoleObservation.ofGap(12_000, "database-1", false));
+
+    assertThat(isUnsettledRoundExplained(null)).isFalse();
   }
 
   @Test
   void noStallExplainsATimeoutOfAResponsiveAgent() {
     addAgentPause(20_000, 25_000);
 
-    assertThat(isUnsettledRoundExplained(Failure.TIMED_OUT)).isFalse();
+    assertThat(isUnreadPrimaryExplained(Failure.TIMED_OUT)).isFalse();
   }
 
   @Test
@@ -64,43 +70,25 @@ class StallRulesTest {
     external = true;
     addAgentPause(10_000, 25_000);
 
-    assertThat(isUnsettledRoundExplained(null)).isFalse();
+    assertThat(isUnreadPrimaryExplained(null)).isFalse();
   }
 
   @Test
   void stallAddsNoReasonToAVerifiedRound() {
     addAgentPause(10_000, 25_000);
 
-    new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons, roundsFailure);
+    new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons);
 
     assertThat(reasons.listReasons()).isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "RESTORE_FAILED, 45000, true",
-    "RESTORE_FAILED, 44999, false",
-    "ROUND_READ_FAILED, 60000, true"
-  })
-  void pauseExplainsAFailureIfItTookHalfOfItsTime(
-      ReasonDetail detail, long pauseEndMillis, boolean expected) {
-    roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
-    addAgentPause(32_000, pauseEndMillis);
+  @EnumSource(names = {"RESTORE_FAILED", "ROUND_READ_FAILED"})
+  void noPauseExplainsAFailedOperation(ReasonDetail detail) {
+    addAgentPause(10_000, 60_000);
     reasons.add(detail, "timeout");
 
-    new StallRules(createRound(null), roles, agentPauses).explainReasons(reasons, roundsFailure);
-
-    assertThat(reasons.listReasons().contains(Reason.HARNESS_STALLED)).isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"10000, 25000", "40000, 50000"})
-  void pauseThatExplainsOnlyOneOfTwoReasonsExplainsNothing(long startMillis, long endMillis) {
-    roundsFailure = new RoundsFailure(RoundsFailure.Kind.RESTORE, 40_000, 50_000);
-    addAgentPause(startMillis, endMillis);
-    reasons.add(ReasonDetail.RESTORE_FAILED, "timeout");
-
-    assertThat(isUnsettledRoundExplained(null)).isFalse();
+    assertThat(isExplained(null)).isFalse();
   }
 
   private void addAgentPause(long startMillis, long endMillis) {
@@ -112,7 +100,16 @@ class StallRulesTest {
 
   private boolean isUnsettledRoundExplained(@Nullable Failure failure) {
     reasons.add(ReasonDetail.UNSETTLED, "database-1");
-    new StallRules(createRound(failure), roles, agentPauses).explainReasons(reasons, roundsFailure);
+    return isExplained(failure);
+  }
+
+  private boolean isUnreadPrimaryExplained(@Nullable Failure failure) {
+    reasons.add(ReasonDetail.NO_READ);
+    return isExplained(failure);
+  }
+
+  private boolean isExplained(@Nullable Failure failure) {
+    new StallRules(createRound(failure), roles, agentPauses).explainReasons(reasons);
     return reasons.listReasons().contains(Reason.HARNESS_STALLED);
   }
 

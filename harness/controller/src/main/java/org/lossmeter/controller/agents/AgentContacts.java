@@ -27,6 +27,8 @@ final class AgentContacts {
   private final Timers timers;
   private final Map<AgentPort, Contact> contacts = new HashMap<>();
   private final Set<AgentPort> lostAgents = new HashSet<>();
+  private final Set<AgentPort> repliedAgents = new HashSet<>();
+  private final Map<AgentPort, Duration> earlierSilences = new HashMap<>();
 
   /** The end of an agent's last poll. {@code silence} is null if the agent replied to it. */
   private record Contact(long endNanos, @Nullable Duration silence) {
@@ -55,6 +57,15 @@ final class AgentContacts {
             });
   }
 
+  /**
+   * Adds {@code silence} from before this controller's first poll, unless the agent has replied.
+   */
+  void addEarlierSilence(AgentPort agent, Duration silence) {
+    if (!repliedAgents.contains(agent)) {
+      earlierSilences.put(agent, silence);
+    }
+  }
+
   boolean isLost(AgentPort agent) {
     return lostAgents.contains(agent);
   }
@@ -74,12 +85,17 @@ final class AgentContacts {
     boolean lost;
     if (reply != null) {
       contacts.put(agent, new Contact(nowNanos, null));
+      repliedAgents.add(agent);
+      earlierSilences.remove(agent);
       lost = !reply.active();
     } else {
       Contact previous = contacts.getOrDefault(agent, new Contact(requestNanos, null));
       Duration silence = previous.extendSilence(requestNanos, nowNanos);
       contacts.put(agent, new Contact(nowNanos, silence));
-      lost = isRefusal(failure) || HarnessFailureRules.isLost(silence);
+      lost =
+          isRefusal(failure)
+              || HarnessFailureRules.isLost(
+                  silence.plus(earlierSilences.getOrDefault(agent, Duration.ZERO)));
     }
     if (lost) {
       lostAgents.add(agent);

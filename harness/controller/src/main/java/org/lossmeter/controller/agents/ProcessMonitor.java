@@ -116,6 +116,12 @@ public final class ProcessMonitor {
       savedMoves = saved.moves();
     }
     Sample controller = Objects.requireNonNull(samples.get(ControllerMoves.CONTROLLER));
+    List<AgentPort> formerAgents = agents.listFormerControllerAgents();
+    if (savedMoves.size() < formerAgents.size()) {
+      contacts.addEarlierSilence(
+          formerAgents.get(formerAgents.size() - 1),
+          Duration.ofMillis(plan.controllerSilenceMillis()));
+    }
     moves.startPolling(savedMoves, controller, clock.getMillis());
   }
 
@@ -158,9 +164,13 @@ public final class ProcessMonitor {
    * lost.
    */
   public CompletableFuture<Void> awaitRepliesOrLosses() {
+    return awaitRepliesOrLosses(agents.listRequiredAgents());
+  }
+
+  CompletableFuture<Void> awaitRepliesOrLosses(List<AgentPort> needed) {
     return Futures.awaitAll(
         Stream.concat(
-            agents.listRequiredAgents().stream().map(agent -> awaitReplyOrLoss(agent, () -> {})),
+            needed.stream().map(agent -> awaitReplyOrLoss(agent, () -> {})),
             moves.listPendingPolls().stream()));
   }
 
@@ -184,17 +194,25 @@ public final class ProcessMonitor {
         || !moves.listPendingPolls().isEmpty();
   }
 
-  /**
-   * Returns whether an agent that the attempt needs was silent between the times, and none is lost.
-   */
-  public boolean hasOnlyPausedBetween(long startMillis, long endMillis) {
-    List<String> processes = agents.listNonLedgerProcesses();
-    return agents.listRequiredAgents().stream().noneMatch(contacts::isLost)
-        && listFaults().stream()
-            .filter(fault -> fault.kind() == UnplannedFault.Kind.AGENT_UNREACHABLE)
-            .anyMatch(
-                fault ->
-                    processes.contains(fault.process()) && fault.overlaps(startMillis, endMillis));
+  public boolean isLost(AgentPort agent) {
+    return contacts.isLost(agent);
+  }
+
+  /** Returns the agents that replied to their last poll, and run the attempt. */
+  public List<AgentPort> listResponsiveAgents() {
+    return agents.getAll().stream()
+        .filter(agent -> !contacts.isSilent(agent) && !contacts.isLost(agent))
+        .toList();
+  }
+
+  /** Leaves out the failures that only ended an earlier controller. */
+  List<UnplannedFault> listFaultsOfCurrentMachines() {
+    return Stream.concat(savedFaults.stream(), unsavedFaults.stream())
+        .filter(
+            fault ->
+                !fault.process().equals(ControllerMoves.CONTROLLER)
+                    || fault.kind() != UnplannedFault.Kind.AGENT_RESTARTED)
+        .toList();
   }
 
   public List<UnplannedFault> listFaults() {

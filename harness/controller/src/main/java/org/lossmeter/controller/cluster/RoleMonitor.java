@@ -372,6 +372,12 @@ public final class RoleMonitor {
     }
   }
 
+  /** Returns when the last takeover or stop of the controller ended, or 0. */
+  public long getLastGapEndMillis() {
+    detectGap();
+    return lastGapEndMillis;
+  }
+
   /** Returns whether a takeover or a stop of the controller ended at {@code millis} or later. */
   public boolean hasGapSince(long millis) {
     return lastGapEndMillis > 0 && lastGapEndMillis >= millis;

@@ -25,6 +25,7 @@ public final class ServerChangeMonitor {
   private final ControllerLog log;
   private final Map<String, ServerObservation> changedServers = new TreeMap<>();
   private List<ServerObservation> baseline = List.of();
+  private Runnable changeListener = () -> {};
   private CompletableFuture<Void> pendingChecks = Futures.createCompleted();
 
   public ServerChangeMonitor(ClusterPort cluster, Timers timers, ControllerLog log) {
@@ -33,8 +34,12 @@ public final class ServerChangeMonitor {
     this.log = log;
   }
 
-  /** Sets the descriptions of set-up, and adopts the changes that earlier controllers saw. */
-  public void setBaseline(List<ServerObservation> servers) {
+  /**
+   * Sets the descriptions of set-up, and adopts the changes that earlier controllers saw. {@code
+   * listener} runs when the ledger has decided a new one.
+   */
+  public void setBaseline(List<ServerObservation> servers, Runnable listener) {
+    changeListener = listener;
     baseline = servers;
     servers.forEach(
         server -> log.findRecovered(createKey(server.node())).ifPresent(this::addChange));
@@ -72,8 +77,14 @@ public final class ServerChangeMonitor {
     return List.copyOf(servers.values());
   }
 
+  public boolean hasChanges() {
+    return !changedServers.isEmpty();
+  }
+
   private CompletableFuture<Void> saveChange(ServerObservation server) {
-    return log.decideValue(createKey(server.node()), server).thenAccept(this::addChange);
+    return log.decideValue(createKey(server.node()), server)
+        .thenAccept(this::addChange)
+        .thenRun(changeListener);
   }
 
   private void addChange(ServerObservation server) {

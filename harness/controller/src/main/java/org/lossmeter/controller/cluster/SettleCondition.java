@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.MachineMonitor;
 import org.lossmeter.recording.observation.RoleObservation;
 
 /**
@@ -22,11 +23,35 @@ public record SettleCondition(TrialContext context, long fromMillis, Duration se
 
   /**
    * Returns whether the cluster settled within {@code failover.deadline} and {@code settleTime}.
-   * Time that it has already spent without any change counts towards that timeout.
+   * Time that it has already spent without any change counts towards that timeout, which starts
+   * again when a silent machine returns.
    */
   public CompletableFuture<Boolean> awaitSettled() {
-    long unchangedMillis =
-        context.clock().getMillis() - Math.max(fromMillis, context.monitor().getLastChangeMillis());
+    long startMillis =
+        Math.max(
+            Math.max(fromMillis, context.monitor().getLastChangeMillis()),
+            context.machines().getLastSilenceMillis());
+    return waitSince(startMillis)
+        .thenCompose(
+            settled ->
+                settled
+                    ? CompletableFuture.completedFuture(true)
+                    : repeatIfInterrupted(startMillis));
+  }
+
+  private CompletableFuture<Boolean> repeatIfInterrupted(long startMillis) {
+    return context
+        .machines()
+        .checkAvailability(startMillis)
+        .thenCompose(
+            availability ->
+                availability == MachineMonitor.Availability.INTERRUPTED
+                    ? awaitSettled()
+                    : CompletableFuture.completedFuture(findPrimary().isPresent()));
+  }
+
+  private CompletableFuture<Boolean> waitSince(long startMillis) {
+    long unchangedMillis = context.clock().getMillis() - startMillis;
     return context
         .monitor()
         .waitAcrossGaps(

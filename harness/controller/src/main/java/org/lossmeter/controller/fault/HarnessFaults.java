@@ -11,6 +11,7 @@ import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.StepObservation;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.HarnessFault;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.RoundDraw;
@@ -18,6 +19,8 @@ import org.lossmeter.settings.TargetBinding;
 
 /** Runs the faults that are aimed at the harness, concurrently and at most once per attempt. */
 public final class HarnessFaults {
+  private static final Duration REVERT_INTERVAL = Duration.ofSeconds(2);
+
   private final TrialContext context;
   private final List<ScheduledFault> faults = new ArrayList<>();
   private final CompletableFuture<Void> referenceStep = new CompletableFuture<>();
@@ -58,7 +61,7 @@ public final class HarnessFaults {
    */
   public void scheduleFaults(String primary, long originMillis, boolean databaseFaultBegan) {
     for (HarnessFault fault : context.plan().settings().harnessFaults()) {
-      String idPrefix = "harness/" + faults.size() + "/";
+      String idPrefix = formatIdPrefix(faults.size());
       FaultRun run =
           new FaultRun(
               context,
@@ -90,6 +93,46 @@ public final class HarnessFaults {
               run,
               report));
     }
+  }
+
+  /**
+   * Ends an earlier controller's effects on the ledger, until {@code recovery} of the ledger's
+   * decisions completes. That recovery may wait for them, and only a controller ends some.
+   */
+  public void revertLedgerEffects(CompletableFuture<?> recovery) {
+    TargetBinding binding =
+        new TargetBinding(context.plan().settings(), Role.DATABASE.formatName(1));
+    List<HarnessFault> planned = context.plan().settings().harnessFaults();
+    for (int faultIndex = 0; faultIndex < planned.size(); faultIndex++) {
+      List<FaultStep> steps = planned.get(faultIndex).steps();
+      for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
+        FaultStep step = steps.get(stepIndex);
+        if (listRoles(binding.resolveTargets(step)).contains(Role.LEDGER)
+            || listRoles(binding.resolvePeers(step)).contains(Role.LEDGER)) {
+          revertUntil(recovery, formatIdPrefix(faultIndex) + stepIndex + "/");
+        }
+      }
+    }
+  }
+
+  private void revertUntil(CompletableFuture<?> recovery, String stepId) {
+    context
+        .timers()
+        .repeatInBackground(
+            REVERT_INTERVAL,
+            () -> {
+              if (!recovery.isDone()) {
+                context
+                    .agents()
+                    .getAll()
+                    .forEach(agent -> agent.revertFaults(stepId, REVERT_INTERVAL));
+              }
+              return CompletableFuture.completedFuture(recovery.isDone());
+            });
+  }
+
+  private static String formatIdPrefix(int faultIndex) {
+    return "harness/" + faultIndex + "/";
   }
 
   /** Takes the place of {@link #scheduleFaults} if an earlier controller ended the load. */

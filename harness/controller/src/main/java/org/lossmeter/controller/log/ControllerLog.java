@@ -2,10 +2,12 @@ package org.lossmeter.controller.log;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,7 +44,9 @@ public final class ControllerLog {
   /** The recovered {@link LargeValue}s, which stay compressed until they are needed. */
   private final Map<StoredRows, byte[]> recoveredValues = new HashMap<>();
 
+  private final Set<CompletableFuture<?>> pendingDecisions = new HashSet<>();
   private long totalBytes;
+  private boolean closed;
 
   /**
    * Has either {@code value}, or the {@code location} of a {@link LargeValue}. {@code millis} is
@@ -115,6 +119,32 @@ public final class ControllerLog {
 
   /** The result differs from {@code proposal} if an earlier proposal won. */
   public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    if (!closed) {
+      // The caller's callbacks have run when this future completes.
+      CompletableFuture<?> delivery =
+          proposeValue(key, proposal)
+              .handle(
+                  (value, failure) ->
+                      failure == null
+                          ? result.complete(value)
+                          : result.completeExceptionally(failure));
+      pendingDecisions.add(delivery);
+      delivery.thenRun(() -> pendingDecisions.remove(delivery));
+    }
+    return result;
+  }
+
+  /**
+   * Completes when the ledger has answered every proposal so far. Later ones are not sent and never
+   * complete, so the attempt makes no further progress.
+   */
+  public CompletableFuture<Void> closeLog() {
+    closed = true;
+    return Futures.awaitAll(pendingDecisions.stream());
+  }
+
+  private <T> CompletableFuture<T> proposeValue(LogKey<T> key, T proposal) {
     long millis = clock.getMillis();
     if (!(proposal instanceof LargeValue)) {
       return decideEntry(key, new Entry(millis, Json.getMapper().valueToTree(proposal), null))

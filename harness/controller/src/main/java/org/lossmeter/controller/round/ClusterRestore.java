@@ -90,13 +90,16 @@ final class ClusterRestore {
             : new HookedRestore(context, read.node(), listOtherNodes());
   }
 
-  /** Completes once every other node is a replica that has caught up. */
-  CompletableFuture<Result> restoreCluster() {
+  /**
+   * Completes once every other node is a replica that has caught up. A restore is {@code repeated}
+   * after the silence of a machine, which counts as an interruption of the load.
+   */
+  CompletableFuture<Result> restoreCluster(boolean repeated) {
     CompletableFuture<LoadObservation> startCounters = context.workers().observeLoad();
     return retryRestore(null)
         .exceptionallyCompose(this::saveAndFail)
         .thenCompose(unused -> context.workers().observeLoad())
-        .thenCombine(startCounters, (end, start) -> hasInterruptedLoad(start, end))
+        .thenCombine(startCounters, (end, start) -> repeated || hasInterruptedLoad(start, end))
         .thenCompose(
             loadInterrupted ->
                 Futures.runSequence(context.monitor()::probeAllNodes, this::checkPrimary)

@@ -245,9 +245,14 @@ final class FaultStage {
 
   /** Returns whether {@code lift} and the recoveries after it succeeded. */
   private CompletableFuture<Boolean> confirmRecovery(Supplier<CompletableFuture<Void>> lift) {
-    return liftWithRetries(
-            lift, context.clock().getMillis() + HarnessFailureRules.AGENT_LEASE.toMillis())
-        .thenCompose(unused -> run.awaitRecoveries())
+    return context
+        .machines()
+        .repeatIfInterrupted(
+            () ->
+                liftWithRetries(
+                        lift,
+                        context.clock().getMillis() + HarnessFailureRules.AGENT_LEASE.toMillis())
+                    .thenCompose(unused -> run.awaitRecoveries()))
         .handle((unused, failure) -> failure == null);
   }
 

@@ -91,16 +91,27 @@ final class HealthMonitor {
    * Returns a value, as {@link #awaitDegradation} does, if the cluster is not fit for the fault.
    */
   CompletableFuture<Optional<List<UnplannedFault>>> checkCluster() {
-    long startMillis = context.clock().getMillis();
-    return confirmReplication()
-        .thenApply(unused -> List.<UnplannedFault>of())
-        .exceptionally(failure -> List.of(describeOutage(startMillis, failure)))
+    return context
+        .machines()
+        .repeatIfInterrupted(this::findOutage, List::isEmpty)
+        .thenApply(
+            outage ->
+                outage.isEmpty() || context.machines().listFailures().isEmpty()
+                    ? outage
+                    : context.machines().listFailures())
         .thenCombine(
             context.serverChanges().checkServers(),
             (faults, unused) ->
                 faults.isEmpty() && !hasUnplannedPromotion()
                     ? Optional.empty()
                     : Optional.of(faults));
+  }
+
+  private CompletableFuture<List<UnplannedFault>> findOutage() {
+    long startMillis = context.clock().getMillis();
+    return confirmReplication()
+        .thenApply(unused -> List.<UnplannedFault>of())
+        .exceptionally(failure -> List.of(describeOutage(startMillis, failure)));
   }
 
   private CompletableFuture<?> confirmReplication() {

@@ -95,7 +95,7 @@ record NodeReturn(TrialContext context, RoundPlan plan) {
   private CompletableFuture<RoundObservation> runStep(FaultRun run, RoundObservation round) {
     run.recoverSteps();
     return (run.hasBegun() ? run.abandonSteps() : run.runRemainingSteps())
-        .thenCompose(unused -> run.awaitRecoveries())
+        .thenCompose(unused -> context.machines().repeatIfInterrupted(run::awaitRecoveries))
         .handle((unused, failure) -> failure == null && round.effectsEndMillis() != null)
         .thenCompose(
             ended ->

@@ -3,19 +3,19 @@ package org.lossmeter.controller.round;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Event;
-import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.TrialRecords;
@@ -33,7 +33,6 @@ import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.RoleHistory;
-import org.lossmeter.settings.Role;
 import org.lossmeter.settings.RoundSchedule;
 
 /**
@@ -41,12 +40,15 @@ import org.lossmeter.settings.RoundSchedule;
  * ledger, and only then restored, because a node that rejoins can bring writes back.
  */
 public final class RoundSequence {
+  private static final LogKey<End> FAILED_END = new LogKey<>("rounds/failure", End.class);
+
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
   private final RoundReader reader;
   private final RestoreLog restoreLog;
   private final SegmentPublisher segments;
   private final RateReduction rateReduction;
+  private final FailoverDeadlines deadlines;
   private final Round firstRound;
 
   /** The round after the finished ones; null until it starts. */
@@ -58,16 +60,7 @@ public final class RoundSequence {
   /** The start of the next round; null while the last finished round is not restored. */
   private ClusterRestore.@Nullable Result restored;
 
-  /** The round whose effects have ended and that has no read yet. */
-  private RoundObservation unread = RoundObservation.NONE;
-
-  /** Whether {@link NodeReturn} may still give {@link #unread} a primary. */
-  private boolean nodesMayReturn;
-
-  /** When the current round's deadline expired without a single primary. */
-  private final List<Event> deadlineEvents = new ArrayList<>();
-
-  /** Null until {@link #publishEnd}. */
+  /** Null while the rounds continue. */
   private @Nullable End publishedEnd;
 
   /**
@@ -75,7 +68,7 @@ public final class RoundSequence {
    *
    * @param unreadRound the round that the final read serves, if any
    * @param earlyEnd why fewer than {@code fault.count} rounds ran
-   * @param failure the operation that failed, if one ended the rounds
+   * @param failure the operation that ended the rounds, if it failed while every machine answered
    */
   public record End(
       @Nullable RoundReport unreadRound,
@@ -111,6 +104,7 @@ public final class RoundSequence {
             this::describeRound);
     this.restoreLog = new RestoreLog(context);
     this.rateReduction = new RateReduction(context);
+    this.deadlines = new FailoverDeadlines(context, this::publishOpenRound);
     this.firstRound = createRound(1, setup.primary());
     restored = new ClusterRestore.Result(setup.primary(), 0, 0, /* loadInterrupted= */ false);
     for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
@@ -119,6 +113,7 @@ public final class RoundSequence {
       addFinishedRound(report.get());
       restored = context.log().findRecovered(getRestoreKey()).orElse(null);
     }
+    publishedEnd = context.log().findRecovered(FAILED_END).orElse(null);
   }
 
   /** Returns the last finished round if its restore is due or under way, and otherwise null. */
@@ -133,12 +128,22 @@ public final class RoundSequence {
     return !finishedRounds.isEmpty() || firstRound.hasFaultBegun();
   }
 
-  /** Applies {@link HarnessFailureRules#hadMissedFailover} to the current round. */
-  public boolean hadMissedFailover(long millis) {
-    RoleHistory history = context.monitor().getHistory();
-    return !(nodesMayReturn && history.listPrimaries(millis).isEmpty())
-        && HarnessFailureRules.hadMissedFailover(
-            history, unread, context.getFailoverSettings().deadline().toMillis(), millis);
+  /** Returns the finished rounds, and the unfinished one if it has a step. */
+  public List<RoundObservation> listBegunRounds() {
+    return Stream.concat(
+            listFinishedRounds().stream(),
+            Stream.of(describeUnfinishedRound().observation())
+                .filter(round -> !round.steps().isEmpty()))
+        .toList();
+  }
+
+  /** Returns the missed deadlines that no read of {@code rounds} has shown to be only late. */
+  public List<Event> listDeadlineEvents(List<RoundObservation> rounds) {
+    return IntStream.rangeClosed(1, rounds.size())
+        .mapToObj(
+            number -> deadlines.listLastingEvents(number, rounds.get(number - 1).findEndMillis()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   public List<RoundObservation> listFinishedRounds() {
@@ -155,8 +160,30 @@ public final class RoundSequence {
 
   /** Leaves the way in which the rounds ended with the agents, where it outlasts the ledger. */
   public CompletableFuture<?> publishEnd(End end) {
-    publishedEnd = end;
+    if (publishedEnd == null || publishedEnd.failure() == null) {
+      publishedEnd = end;
+    }
     return segments.publishOpenRound();
+  }
+
+  /** Publishes the unfinished round as it is, in the background. */
+  public void publishOpenRound() {
+    context.timers().superviseTask(segments.publishOpenRound());
+  }
+
+  /**
+   * Leaves all that the ledger has decided with the agents, and returns whether none of them stored
+   * a finding.
+   */
+  public CompletableFuture<Boolean> publishRemainder() {
+    int number = finishedRounds.size() + 1;
+    return segments.publishRemainder(
+        !describeUnfinishedRound().reads().isEmpty()
+            || (publishedEnd != null && publishedEnd.failure() != null)
+            || !deadlines.listEvents(number).isEmpty()
+            || restoreLog.listObservations(number - 1).stream()
+                .anyMatch(observation -> observation.kind().isDamage())
+            || context.serverChanges().hasChanges());
   }
 
   private SegmentBuilder.Input describeRound(int number) {
@@ -165,7 +192,9 @@ public final class RoundSequence {
     return new SegmentBuilder.Input(
         report.withRestore(restoreLog.listObservations(number - 1)),
         number == 1 ? null : finishedRounds.get(number - 2).getLastRead(),
-        finished ? List.of() : List.copyOf(deadlineEvents),
+        finished
+            ? deadlines.listLastingEvents(number, report.observation().findEndMillis())
+            : deadlines.listEvents(number),
         finished ? null : publishedEnd);
   }
 
@@ -184,13 +213,30 @@ public final class RoundSequence {
    */
   public CompletableFuture<End> runRounds(
       RoundSchedule schedule, long originMillis, Supplier<CompletableFuture<?>> loadEnd) {
+    if (publishedEnd != null) {
+      return CompletableFuture.completedFuture(publishedEnd);
+    }
     CompletableFuture<End> rounds =
         runRemainingRounds(schedule, originMillis, loadEnd)
+            .thenCompose(this::recordFailure)
             .whenComplete((end, failure) -> rateReduction.restoreRate());
     // A predecessor may have decided a read without publishing it.
     publishInBackground();
     // The steps and roles after an intermediate read can decide whether it counts.
     return rounds.thenCompose(end -> publishIntermediateReads().thenApply(unused -> end));
+  }
+
+  /** A replacement controller must not repeat an operation whose failure the agents hold. */
+  public CompletableFuture<End> recordFailure(End end) {
+    if (end.failure() == null) {
+      return CompletableFuture.completedFuture(end);
+    }
+    publishedEnd = end;
+    return context
+        .monitor()
+        .saveObservations()
+        .thenCompose(unused -> context.log().decideValue(FAILED_END, end))
+        .thenCompose(decided -> publishEnd(decided).thenApply(unused -> decided));
   }
 
   private void publishInBackground() {
@@ -255,8 +301,7 @@ public final class RoundSequence {
         .runFault(Math.max(originMillis, start.millis()), dueMillis)
         .thenCompose(
             report -> {
-              nodesMayReturn = !context.plan().settings().fault().requiresFailover();
-              monitorFailover(report.observation());
+              deadlines.startDeadline(number, report.observation(), mayRestartNodes());
               if (report.degraded()) {
                 return endRounds(handleDegradation(number, report));
               }
@@ -272,7 +317,7 @@ public final class RoundSequence {
   }
 
   private End handleDegradation(int number, RoundReport report) {
-    if (number > 1 && isStopRequested()) {
+    if (number > 1 && isStopRequested() && findReplicationFailure(report) == null) {
       return End.ofStopRequest(null);
     }
     context.progress().setActivity("degraded before the fault");
@@ -299,40 +344,20 @@ public final class RoundSequence {
         .awaitNodeReturn(report)
         .thenCompose(
             returned -> {
-              if (nodesMayReturn) {
-                nodesMayReturn = false;
+              if (mayRestartNodes()) {
                 // A node that does not recover leaves the first deadline in force.
-                monitorFailover(
+                deadlines.startDeadline(
+                    finishedRounds.size() + 1,
                     (returned.observation().effectsEndMillis() == null ? report : returned)
-                        .observation());
+                        .observation(),
+                    /* mayRestartNodes= */ false);
               }
               return round.awaitSettled(returned);
             });
   }
 
-  /**
-   * The checkpoint shows a replacement controller that the machines still worked when the failover
-   * was missed. The segment outlasts the ledger.
-   */
-  private void monitorFailover(RoundObservation round) {
-    unread = round;
-    if (round.effectsEndMillis() != null) {
-      long dueMillis =
-          round.effectsEndMillis() + context.getFailoverSettings().deadline().toMillis();
-      CompletableFuture<Void> deadline = context.clock().awaitTime(dueMillis);
-      context.timers().superviseTask(deadline.thenRun(() -> checkFailover(dueMillis)));
-    }
-  }
-
-  private void checkFailover(long dueMillis) {
-    if (!hadMissedFailover(dueMillis)) {
-      return;
-    }
-    deadlineEvents.add(
-        new Event(Role.CONTROLLER.formatName(1), EventKinds.DEADLINE_EXPIRED, "", Map.of())
-            .withMillis(dueMillis));
-    context.timers().superviseTask(segments.publishOpenRound());
-    context.timers().superviseTask(context.processMonitor().saveCheckpoint(dueMillis));
+  private boolean mayRestartNodes() {
+    return !context.plan().settings().fault().requiresFailover();
   }
 
   private boolean isStopRequested() {
@@ -357,8 +382,10 @@ public final class RoundSequence {
   }
 
   private CompletableFuture<RoundReport> addRead(RoundReport report, LoadObservation end) {
-    return reader
-        .readSettledPrimary(report.observation(), harnessFaults::listStepsSoFar)
+    return context
+        .machines()
+        .repeatIfInterrupted(
+            () -> reader.readSettledPrimary(report.observation(), harnessFaults::listStepsSoFar))
         .thenApply(rows -> report.withRead(end, rows));
   }
 
@@ -389,11 +416,14 @@ public final class RoundSequence {
     }
     context.progress().setRound(number, context.plan().settings().fault().count());
     context.progress().setActivity("restoring the cluster");
-    ClusterRestore restore =
-        new ClusterRestore(
-            context, restoreLog, number, round, reader.getPreviousCursor(), segments);
+    AtomicInteger startCount = new AtomicInteger();
+    Supplier<CompletableFuture<ClusterRestore.Result>> restore =
+        () ->
+            new ClusterRestore(
+                    context, restoreLog, number, round, reader.getPreviousCursor(), segments)
+                .restoreCluster(/* repeated= */ startCount.incrementAndGet() > 1);
     return decideOrEnd(
-        restore.restoreCluster(),
+        context.machines().repeatIfInterrupted(restore),
         getRestoreKey(),
         result -> restored = result,
         null,
@@ -421,7 +451,10 @@ public final class RoundSequence {
         .findFirst();
   }
 
-  /** A failure of {@code task} ends the rounds. A failure of the decision ends the attempt. */
+  /**
+   * A failure of {@code task} ends the rounds, and is recorded unless a machine had failed. A
+   * failure of the decision ends the attempt.
+   */
   private <T> CompletableFuture<Optional<End>> decideOrEnd(
       CompletableFuture<T> task,
       LogKey<T> key,
@@ -440,8 +473,10 @@ public final class RoundSequence {
                     .thenApply(unused -> Optional.<End>empty());
               }
               RoundsFailure failure =
-                  new RoundsFailure(
-                      classifier.apply(error), startMillis, context.clock().getMillis());
+                  context.machines().listFailures().isEmpty()
+                      ? new RoundsFailure(
+                          classifier.apply(error), startMillis, context.clock().getMillis())
+                      : null;
               String message = description + " failed: " + Failures.describeFailure(error);
               return endRounds(new End(unreadRound, message, false, failure));
             })
@@ -473,8 +508,7 @@ public final class RoundSequence {
 
   private void addFinishedRound(RoundReport report) {
     finishedRounds.add(report);
-    unread = RoundObservation.NONE;
-    deadlineEvents.clear();
+    deadlines.stopDeadline();
     reader.finishRound(report);
     restored = null;
     currentRound = null;

@@ -2,16 +2,19 @@ package org.lossmeter.controller.round;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.rules.trial.HarnessFailureRules;
 
 /**
  * Copies the rounds' history to the agents, in case the attempt ends without a recording. Each
@@ -32,6 +35,9 @@ final class SegmentPublisher {
 
   private int segmentCount;
 
+  /** The last closed round that every responsive agent has confirmed to this controller. */
+  private int confirmedRound;
+
   /** {@code rounds} describes a finished round, or the one after them, by its number. */
   SegmentPublisher(
       TrialContext context,
@@ -49,7 +55,67 @@ final class SegmentPublisher {
     int number = finishedRoundCount.getAsInt();
     return awaitEvidence(context.events().fetchRequiredEvents())
         .thenCompose(complete -> buildSegment(number, SegmentId.Kind.CLOSED))
-        .thenCompose(this::copySegment);
+        .thenCompose(this::copySegment)
+        .thenAccept(
+            replies -> {
+              if (Futures.streamSuccessful(replies.values()).count() == replies.size()) {
+                confirmedRound = Math.max(confirmedRound, number);
+              }
+            });
+  }
+
+  /**
+   * Leaves every finished round with the responsive agents before an abort, and the unfinished one
+   * if {@code includeOpenRound}. Returns whether the history has a finding although no agent stored
+   * its end.
+   */
+  CompletableFuture<Boolean> publishRemainder(boolean includeOpenRound) {
+    int number = finishedRoundCount.getAsInt();
+    if (confirmedRound == number && !includeOpenRound) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CompletableFuture<Boolean> skipped = CompletableFuture.completedFuture(true);
+    return awaitEvidence(context.events().fetchRequiredEvents())
+        .thenCompose(
+            complete ->
+                (confirmedRound == number
+                        ? skipped
+                        : buildSegment(number, SegmentId.Kind.CLOSED)
+                            .thenCompose(this::deliverSegment))
+                    .thenCombine(
+                        includeOpenRound
+                            ? buildOpenSegment().thenCompose(this::deliverSegment)
+                            : skipped,
+                        Boolean::logicalAnd))
+        .thenCompose(stored -> stored ? CompletableFuture.completedFuture(false) : hasFinding());
+  }
+
+  /**
+   * Unlike {@link #copySegment}, it waits for the machines of ledger nodes, and for no lost one.
+   * Returns whether any agent has the segment and all earlier rounds.
+   */
+  private CompletableFuture<Boolean> deliverSegment(HistorySegment segment) {
+    return context
+        .timers()
+        .collectConfirmations(
+            context.processMonitor().listResponsiveAgents(),
+            HarnessFailureRules.AGENT_LEASE,
+            agent ->
+                agent
+                    .storeSegment(segment)
+                    .thenCompose(
+                        closedCount ->
+                            copyClosedRounds(agent, closedCount + 1, segment.id().round())))
+        .thenApply(holders -> !holders.isEmpty());
+  }
+
+  private CompletableFuture<Boolean> hasFinding() {
+    UnstoredHistory history = new UnstoredHistory();
+    return Futures.runInOrder(
+            IntStream.rangeClosed(1, finishedRoundCount.getAsInt()).boxed().toList(),
+            number -> buildSegment(number, SegmentId.Kind.CLOSED).thenAccept(history::addSegment))
+        .thenCompose(unused -> buildOpenSegment().thenAccept(history::addSegment))
+        .thenCompose(unused -> builder.evidence().recording().runComputation(history::hasFinding));
   }
 
   /** Publishes the unfinished round as it is, and waits for no decision of the ledger. */
@@ -100,7 +166,8 @@ final class SegmentPublisher {
         rounds.apply(number));
   }
 
-  private CompletableFuture<?> copySegment(HistorySegment segment) {
+  private CompletableFuture<Map<AgentPort, CompletableFuture<Boolean>>> copySegment(
+      HistorySegment segment) {
     return context
         .agents()
         .callAll(
@@ -110,7 +177,8 @@ final class SegmentPublisher {
                     .thenCompose(
                         closedCount ->
                             awaitIfRequired(
-                                agent, catchUp(agent, closedCount, segment.id().round()))));
+                                agent, catchUp(agent, closedCount, segment.id().round())))
+                    .thenApply(unused -> true));
   }
 
   /** The return of a ledger node's machine must not delay the rounds. */

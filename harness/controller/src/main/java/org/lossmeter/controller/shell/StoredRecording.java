@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,8 +48,8 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 
 /**
- * Builds a recording from the ledger and the final read, and makes it durable on a majority of the
- * attempt's ledger machines. Calls come from one thread; futures complete on any.
+ * Builds a recording from the ledger and the final read, and makes it durable on the machines of a
+ * majority of the attempt's ledger nodes. Calls come from one thread; futures complete on any.
  */
 final class StoredRecording implements RecordingPort {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
@@ -269,12 +270,11 @@ final class StoredRecording implements RecordingPort {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
+      // An agent's reply counts once for each of its ledger nodes, as in the ledger's own majority.
+      Map<Endpoint, CompletableFuture<Void>> replyByAgent = new HashMap<>();
       List<CompletableFuture<Void>> replies =
           latestPlan.get().getProcesses(Role.LEDGER).stream()
-              .map(ProcessPlan::agent)
-              .distinct()
-              .map(agents)
-              .map(request)
+              .map(node -> replyByAgent.computeIfAbsent(node.agent(), agents.andThen(request)))
               .toList();
       CompletableFuture<Void> all =
           CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
@@ -289,7 +289,7 @@ final class StoredRecording implements RecordingPort {
       } catch (ExecutionException e) {
         if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
           throw new IOException(
-              description + " succeeded on no majority of the ledger machines: " + e.getMessage(),
+              description + " succeeded on the machines of no ledger majority: " + e.getMessage(),
               e);
         }
       }

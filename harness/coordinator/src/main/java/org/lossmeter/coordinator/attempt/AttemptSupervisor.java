@@ -109,7 +109,9 @@ public final class AttemptSupervisor {
       Endpoint newAgent =
           Placer.chooseControllerAgent(AttemptPlans.recoverPlacement(plan), activeAgents)
               .orElseThrow();
-      plan = AttemptPlans.moveController(plan, newAgent);
+      plan =
+          AttemptPlans.moveController(plan, newAgent)
+              .withControllerSilenceMillis(elapsed.minus(controllerMissingSince).toMillis());
       controllerMissingSince = null;
       return true;
     }

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.UnplannedFault;
@@ -102,16 +101,12 @@ class ControllerMoveTest {
     workerAgent.failure = null;
     moved.runAt(27_000, moved::killController);
     moved.runAt(27_000, () -> workerAgent.reachable = false);
-    moved.runAt(53_000, moved::moveController);
+    moved.runAt(53_000, () -> moved.moveControllerFrom("worker-1", 26_000));
 
     assertThat(moved.runToInvalidity().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
-    KnownIssue.expectFailure(
-        "silence-before-move",
-        "virtual milliseconds of silence",
-        () ->
-            assertThat(moved.simulator.getNowMillis() - 27_000)
-                .as("virtual milliseconds of silence")
-                .isLessThanOrEqualTo(70_000));
+    assertThat(moved.simulator.getNowMillis() - 27_000)
+        .as("virtual milliseconds of silence")
+        .isBetween(60_000L, 70_000L);
   }
 
   private List<Integer> runAndListDisturbedRounds() {

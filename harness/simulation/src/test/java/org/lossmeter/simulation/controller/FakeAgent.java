@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
@@ -59,6 +60,11 @@ final class FakeAgent implements AgentPort {
   UnplannedFault.@Nullable Kind machineFault;
 
   final SegmentList segments = new SegmentList();
+  boolean segmentsWritable = true;
+  boolean segmentsReadable = true;
+
+  /** Gets each segment once it is stored, and returns whether the reply is dropped. */
+  Predicate<HistorySegment> segmentListener = segment -> false;
 
   /** Gets the name of each step before its injection. */
   Consumer<String> stepListener = name -> {};
@@ -258,12 +264,23 @@ final class FakeAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Integer> storeSegment(HistorySegment segment) {
+    if (!segmentsWritable) {
+      return CompletableFuture.failedFuture(new IOException("No space left on device"));
+    }
     return handleRequest(() -> segments.addSegment(segment))
+        .thenCompose(
+            unused ->
+                segmentListener.test(segment)
+                    ? new CompletableFuture<Void>()
+                    : Futures.createCompleted())
         .thenApply(unused -> segments.getIndex().countClosedRounds());
   }
 
   @Override
   public CompletableFuture<List<SegmentId>> listSegments() {
+    if (!segmentsReadable) {
+      return CompletableFuture.failedFuture(new IOException("Input/output error"));
+    }
     return handleRequest(() -> {}).thenApply(unused -> segments.getIndex().listIds());
   }
 

@@ -75,6 +75,9 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   /** Runs during each read, which takes 1 s. An exception fails the read. */
   Runnable readListener = () -> {};
 
+  /** Runs before the proposal of each large value, such as a round's result. */
+  Runnable largeValueListener = () -> {};
+
   final List<ReadRequest> readRequests = new ArrayList<>();
   final FakeRows rows;
   final List<ReadRows> storedRows = new ArrayList<>();
@@ -197,6 +200,19 @@ final class FakeTrial implements RecordingPort, ProgressPort {
         plan.attemptId(), plan.token(), plan.labels(), plan.settings(), processes, List.of(), 0);
   }
 
+  AttemptPlan getPlan() {
+    return plan;
+  }
+
+  /** Moves the controller from the agent of {@code process}, which has been silent that long. */
+  void moveControllerFrom(String process, long silenceMillis) {
+    plan =
+        plan.withControllerGeneration(1)
+            .withFormerControllerAgents(List.of(plan.getProcess(process).agent()))
+            .withControllerSilenceMillis(silenceMillis);
+    startController();
+  }
+
   void moveController() {
     plan =
         plan.withControllerGeneration(1)
@@ -216,9 +232,9 @@ final class FakeTrial implements RecordingPort, ProgressPort {
                     ledger,
                     cluster,
                     endpoint ->
-                        plan.formerControllerAgents().contains(endpoint)
-                            ? formerAgent
-                            : otherAgents.getOrDefault(endpoint, agent),
+                        otherAgents.getOrDefault(
+                            endpoint,
+                            plan.formerControllerAgents().contains(endpoint) ? formerAgent : agent),
                     name -> worker,
                     this,
                     this))
@@ -304,6 +320,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
 
   @Override
   public CompletableFuture<StoredRows> storeBytes(byte[] bytes) {
+    largeValueListener.run();
     storedBytes.add(bytes);
     StoredRows stored = new StoredRows("values", storedBytes.size() - 1, storedBytes.size());
     return CompletableFuture.completedFuture(stored);
@@ -331,7 +348,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     stagedReads = reads;
     rowsIncluded = includeRows;
     Recording recording =
-        new Recording(trial, events, sealedOutcomes, List.of(), finalState, RowScan.empty());
+        new Recording(trial, events, sealedOutcomes, List.of(), finalState, finalState);
     stagedRecord = TrialConclusions.deriveTrial(recording);
     return CompletableFuture.completedFuture(new WrittenRecording(recording, writtenChecksums));
   }
@@ -359,7 +376,7 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     return stopRequest;
   }
 
-  private AttemptProgress runAttempt() {
+  AttemptProgress runAttempt() {
     startController();
     while (!result.isDone()) {
       simulator.runNextEvent();

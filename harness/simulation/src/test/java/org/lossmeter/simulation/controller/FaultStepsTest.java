@@ -340,7 +340,10 @@ class FaultStepsTest {
   @Test
   void unconfirmedHealGetsNoSecondMarkerAndEndsNoEffect() {
     FakeTrial trial = createTrial(STALL, KILL, WAIT, "{name: heal, action: heal}");
-    trial.runAt(11_000, () -> trial.agent.reachable = false);
+    trial.agent.revertListener =
+        () -> {
+          throw new IllegalStateException("the rule cannot be removed");
+        };
     trial.electAt(13_000, "database-3", 2);
 
     RoundObservation round = trial.runRound();

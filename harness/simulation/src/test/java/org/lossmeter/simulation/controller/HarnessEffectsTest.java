@@ -45,6 +45,27 @@ class HarnessEffectsTest {
     assertThat(trial.agent.revertedMillis.get("open")).isBetween(40_000L, 40_200L);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{name: open, action: disk-stall, target: ledgers}",
+        "{name: open, action: link-stall, target: controller, peers: ledgers}"
+      })
+  void replacementEndsALedgerStallBeforeItNeedsTheLedger(String step) {
+    FakeTrial trial = createTrial(step);
+    trial.runAt(10_200, () -> trial.ledger.getProcess().addSuspension(this));
+    trial.runAt(10_300, trial::startController);
+    trial.electAt(13_000, "database-2", 2);
+    trial.agent.revertListener =
+        () -> {
+          if (trial.agent.revertedMillis.containsKey("open")) {
+            trial.ledger.getProcess().removeSuspension(this);
+          }
+        };
+
+    assertThat(trial.runToRecording().invalidity()).isNull();
+  }
+
   private static FakeTrial createTrial(String steps) {
     return FakeTrial.ofRounds(1, "harness_faults=[{at: fault, steps: [" + steps + "]}]");
   }

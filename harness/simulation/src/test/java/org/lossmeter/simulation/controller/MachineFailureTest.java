@@ -11,6 +11,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.result.AttemptEvidence;
+import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /**
  * No node is promoted after the primary's death at 10 s, so only evidence can exempt the attempt.
@@ -33,7 +36,7 @@ class MachineFailureTest {
     FakeTrial brief = new FakeTrial();
     brief.runAt(11_000, () -> brief.agent.reachable = false);
 
-    assertThat(brief.runToRecording().invalidity().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(brief.runToInvalidity().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
   }
 
   @ParameterizedTest
@@ -126,7 +129,12 @@ class MachineFailureTest {
           }
         });
 
-    assertThat(trial.runToRecording().invalidity().reason()).isEqualTo(Reason.NO_PRIMARY);
+    TrialResult result = trial.agent.segments.reconcile(trial.runToAbort());
+
+    assertThat(result.roundFindings().get(0).reasons()).containsExactly(Reason.NO_PRIMARY);
+    AttemptEvidence evidence = AttemptRules.assessAttempt(result, null);
+    // An attempt that the harness did not stop counts as one unresolved round.
+    assertThat(evidence.rounds().unresolved() + (evidence.stoppedByHarness() ? 0 : 1)).isEqualTo(1);
   }
 
   private void failMachine(String failure) {

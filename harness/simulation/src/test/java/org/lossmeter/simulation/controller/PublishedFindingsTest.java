@@ -199,14 +199,15 @@ class PublishedFindingsTest {
 
     longer.runToRecording();
 
-    assertThat(ledgerAgent.segments.listFindings())
+    assertThat(ledgerAgent.segments.selectUnsealed().listFindings())
         .hasSize(4)
-        .isEqualTo(longer.agent.segments.listFindings());
-    assertThat(ledgerAgent.segments.listFindings().get(0).lossBounds().lower()).isEqualTo(3);
+        .isEqualTo(longer.agent.segments.selectUnsealed().listFindings());
+    assertThat(ledgerAgent.segments.selectUnsealed().listFindings().get(0).lossBounds().lower())
+        .isEqualTo(3);
   }
 
   @Test
-  void machineFailureThatOnlyAReplacementSeesExplainsAFailedRestore() {
+  void machineFailureThatOnlyAReplacementSeesExplainsNoFailedRestore() {
     List<Reason> beforeTakeover = new ArrayList<>();
     trial.rows.readsPerPrimary = 1;
     trial.cluster.restoreFailure = new IOException("diverged");
@@ -222,7 +223,7 @@ class PublishedFindingsTest {
     trial.runToRecording();
 
     assertThat(beforeTakeover).contains(Reason.RESTORE_FAILED);
-    assertThat(listRounds().get(0).reasons()).doesNotContain(Reason.RESTORE_FAILED);
+    assertThat(listRounds().get(0).reasons()).contains(Reason.RESTORE_FAILED);
   }
 
   private static FakeTrial createTrialWithFinalLoss() {
@@ -258,6 +259,6 @@ class PublishedFindingsTest {
   }
 
   private List<RoundFindings> listRounds() {
-    return trial.agent.segments.listFindings();
+    return trial.agent.segments.selectUnsealed().listFindings();
   }
 }

@@ -184,7 +184,7 @@ class RoundsTest {
     assertThat(trial.getObservations().earlyEnd()).contains("restore after round 2", "diverged");
     assertThat(trial.getObservations().roundsFailure().kind())
         .isEqualTo(RoundsFailure.Kind.RESTORE);
-    assertThat(trial.agent.segments.listFindings().get(1).reasons())
+    assertThat(trial.agent.segments.selectUnsealed().listFindings().get(1).reasons())
         .contains(Reason.RESTORE_FAILED);
   }
 
@@ -200,7 +200,7 @@ class RoundsTest {
 
     assertThat(trial.runToRecording().invalidity()).isNull();
     assertThat(trial.getObservations().roundsFailure().kind()).isEqualTo(RoundsFailure.Kind.READ);
-    assertThat(trial.agent.segments.listFindingsOfEachPrefix())
+    assertThat(trial.agent.segments.selectUnsealed().listFindingsOfEachPrefix())
         .flatExtracting(RoundFindings::reasons)
         .containsExactly(Reason.ROUND_READ_FAILED);
   }
@@ -240,7 +240,7 @@ class RoundsTest {
     trial.runAt(40_000, () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead"));
 
     assertThat(trial.runToAbort().beforeFault()).isFalse();
-    assertThat(trial.agent.segments.listFindings())
+    assertThat(trial.agent.segments.selectUnsealed().listFindings())
         .extracting(RoundFindings::lostWrites)
         .containsExactly(
             List.of(new IdentityRange(1, 98, 100)), List.of(new IdentityRange(1, 101, 103)));
@@ -281,10 +281,10 @@ class RoundsTest {
     assertThat(trial.getObservations().rounds())
         .extracting(round -> round.read().olderRowCount())
         .containsExactly(null, 100L, 180L, 280L, null);
-    assertThat(trial.agent.segments.listFindings())
+    assertThat(trial.agent.segments.selectUnsealed().listFindings())
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(0L, 0L, 20L, 0L);
-    assertThat(trial.agent.segments.listFindingsOfEachPrefix())
+    assertThat(trial.agent.segments.selectUnsealed().listFindingsOfEachPrefix())
         .allMatch(version -> version.lossBounds().lower() == (version.number() == 3 ? 20 : 0));
     assertThat(trial.storedRows).extracting(rows -> rows.state().rowCount()).containsOnly(100L);
   }
@@ -308,7 +308,8 @@ class RoundsTest {
         .hasSize(restoreFails ? 1 : 3)
         .flatExtracting(RoundObservation::restore)
         .containsExactly(damage);
-    assertThat(trial.agent.segments.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
+    assertThat(trial.agent.segments.selectUnsealed().listFindings().get(0).reasons())
+        .contains(Reason.ANOMALY);
   }
 
   @Test

@@ -24,6 +24,7 @@ final class FailureHistory {
   private Endpoint controllerAgent;
   private long firstFailureNanos = Long.MAX_VALUE;
   private boolean attemptEnded;
+  private RecordedState recordedState;
 
   FailureHistory(Simulator simulator, AttemptPlan plan) {
     this.simulator = simulator;
@@ -31,7 +32,15 @@ final class FailureHistory {
     controllerAgent = plan.getProcess(ControllerLinks.CONTROLLER).agent();
   }
 
-  void recordMachineFailure(MachineFailure failure) {
+  /** Returns the state at the first failure, or null if there was none. */
+  RecordedState getRecordedState() {
+    return recordedState;
+  }
+
+  void recordMachineFailure(MachineFailure failure, RecordedState state) {
+    if (machineFailures.isEmpty()) {
+      recordedState = state;
+    }
     machineFailures.add(failure);
     if (plan.getProcess(failure.process()).agent().equals(controllerAgent)) {
       controllerFailures.add(failure);

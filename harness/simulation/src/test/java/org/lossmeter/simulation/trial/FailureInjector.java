@@ -85,7 +85,9 @@ final class FailureInjector {
     SimulatedMachine machine = environment.getMachine(failure.process());
     if (machine.getProcess().isAlive() && !environment.failures().hasAttemptEnded()) {
       environment.truth().recordMachineFailure(failure);
-      environment.failures().recordMachineFailure(failure);
+      environment
+          .failures()
+          .recordMachineFailure(failure, RecordedState.capture(environment, machine));
 
       machine.injectFailure(failure);
       updateLedger();

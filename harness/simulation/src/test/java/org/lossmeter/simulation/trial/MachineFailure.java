@@ -1,6 +1,7 @@
 package org.lossmeter.simulation.trial;
 
 import java.util.EnumSet;
+import java.util.List;
 
 /**
  * A failure of the machine that first hosts {@code process}. It begins {@code delayMillis} after
@@ -25,17 +26,24 @@ record MachineFailure(
     /** Only the agent pauses. */
     SLOW_AGENT,
     /** Only {@code process} pauses, and its agent notices. */
-    STOPPED_PROCESS
+    STOPPED_PROCESS,
+    /** The machine is cut off from all others. Only its own controller can renew its lease. */
+    PARTITIONED
   }
 
+  /** The kinds that random scenarios draw. The simulated ledger has no partition of its nodes. */
+  static final List<Kind> DRAWN_KINDS =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Kind.PARTITIONED)));
+
   boolean leavesCallsUnanswered() {
-    return EnumSet.of(Kind.LOST, Kind.REPLACED, Kind.SILENT, Kind.SLOW_AGENT).contains(kind);
+    return EnumSet.of(Kind.LOST, Kind.REPLACED, Kind.SILENT, Kind.SLOW_AGENT, Kind.PARTITIONED)
+        .contains(kind);
   }
 
   /** Returns whether the machine continues afterwards as if nothing had happened. */
   boolean isPause() {
     return kind == Kind.STOPPED_PROCESS
-        || ((kind == Kind.SILENT || kind == Kind.SLOW_AGENT)
+        || ((kind == Kind.SILENT || kind == Kind.SLOW_AGENT || kind == Kind.PARTITIONED)
             && durationMillis <= SimulatedMachine.LEASE_MILLIS);
   }
 }

@@ -30,13 +30,15 @@ class MachineScenarioTest {
   /** A restarted agent is noticed at once, and a silent one only after its lease. */
   @Test
   void attemptIsDatedFromItsEarliestMachineFailure() {
-    NamedScenario.createSafePreset(
-            "one-way-partition", 4, "failover.detection_timeout=3s", "failover.deadline=8s")
-        .addMachineFailure(REPLACED, "failover-manager", 1, Stage.FAULT_START, 16, 700)
-        .addMachineFailure(RESTARTED, "worker-2", 2, Stage.MARKER, 25, 65_600)
-        .runUntilReached(
-            "a second machine failed after a round without a manager",
-            run -> run.countMachineFailures() == 2);
+    assertThat(
+            NamedScenario.createSafePreset("kill-9", 4)
+                .addMachineFailure(REPLACED, "failover-manager", 1, Stage.CHECKPOINT, 0, 700)
+                .addMachineFailure(RESTARTED, "worker-2", 1, Stage.RESTORE, 25, 700)
+                .runUntilReached(
+                    "a second machine failed after a round without a manager",
+                    run -> run.countMachineFailures() == 2))
+        .as("the silent machine disturbed round 1")
+        .allMatch(run -> run.getResult().trial().invalidity().firstDisturbedRound() == 1);
   }
 
   @ParameterizedTest
@@ -123,14 +125,13 @@ class MachineScenarioTest {
             run -> run.countMachineFailures() == 1);
   }
 
-  /** The replica's machine hosts no worker, so only the failure has its events fetched. */
   @Test
-  void findingOfAFailedRestoreHasThePauseThatExplainsIt() {
+  void replicationCheckThatAPausedMachineFailsIsRepeated() {
     NamedScenario.createSafePreset("kill-9", 2, "failover.deadline=4s")
         .addMachineFailure(SILENT, "database-3", 1, Stage.READ, 1_567, 19_654)
         .runUntilReached(
-            "the pause ended the rounds",
-            run -> run.getResult().reasons().contains(Reason.RESTORE_FAILED));
+            "the second fault followed the pause",
+            run -> run.streamSteps("fault").anyMatch(step -> step.startMillis() > 20_000));
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialFiles;
@@ -25,7 +24,7 @@ import org.lossmeter.result.RoundTally;
  */
 public final class SafeAttempts {
   private static final List<Stage> ROUND_STAGES =
-      Stream.of(Stage.values()).filter(Stage::isPartOfRound).toList();
+      Stage.DRAWN_STAGES.stream().filter(Stage::isPartOfRound).toList();
 
   /** Of the rounds between two losses, or between a loss and an end, this many are simulated. */
   private static final int MAX_GAP = 3;

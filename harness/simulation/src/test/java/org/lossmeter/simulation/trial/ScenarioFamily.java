@@ -68,8 +68,8 @@ enum ScenarioFamily {
   private static MachineFailure drawFailure(
       Simulator simulator, TrialSettings settings, Role role) {
     Random random = simulator.getRandom();
-    MachineFailure.Kind kind = simulator.drawElement(List.of(MachineFailure.Kind.values()));
-    Stage stage = simulator.drawElement(List.of(Stage.values()));
+    MachineFailure.Kind kind = simulator.drawElement(MachineFailure.DRAWN_KINDS);
+    Stage stage = simulator.drawElement(Stage.DRAWN_STAGES);
     boolean outlastsLease =
         kind != MachineFailure.Kind.STOPPED_PROCESS && simulator.drawBoolean(0.15);
     return new MachineFailure(

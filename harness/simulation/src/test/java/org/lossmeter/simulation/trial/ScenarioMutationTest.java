@@ -18,6 +18,12 @@ class ScenarioMutationTest {
   private static final String RULES = "checker/rules";
   private static final String CONTROLLER = "harness/controller";
 
+  private static final SourceMutant NO_REPETITION =
+      new SourceMutant(
+          CONTROLLER,
+          "controller.agents.MachineMonitor",
+          "checkAvailability(long millis) {",
+          "checkAvailability(long millis) { if (true) return CompletableFuture.completedFuture(Availability.ANSWERED);");
   private static final SourceMutant SHORT_WINDOW =
       new SourceMutant(
           CONTROLLER, "controller.round.RoundSequence", "start.loadInterrupted()", "false");
@@ -115,7 +121,8 @@ class ScenarioMutationTest {
                 CONTROLLER,
                 "controller.round.FaultStage",
                 "HarnessFailureRules.AGENT_LEASE.toMillis()",
-                "0")),
+                "0"),
+            NO_REPETITION),
         describeDefect(
             PrimaryScenarioTest.class,
             "lateMarkerDoesNotVerifyARestartedPrimary",
@@ -170,7 +177,7 @@ class ScenarioMutationTest {
         describeDefect(
             MachineScenarioTest.class,
             "attemptIsDatedFromItsEarliestMachineFailure",
-            "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            "the silent machine disturbed round 1",
             new SourceMutant(
                 CONTROLLER,
                 "controller.LoadPhase",
@@ -204,11 +211,35 @@ class ScenarioMutationTest {
             MachineScenarioTest.class,
             "silentMachineOfTheManagerDuringTheLastFailoverLeavesNoUnresolvedRound",
             "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            NO_REPETITION),
+        describeDefect(
+            TwinScenarioTest.class,
+            "partitionBetweenTwoRoundsLeavesNoUnresolvedRound",
+            "LOST_MACHINE_COSTS_ONLY_A_RERUN",
+            NO_REPETITION),
+        describeDefect(
+            TwinScenarioTest.class,
+            "restartAfterTheDecisionOfALosingRoundKeepsItsLoss",
+            "RECORDED_FINDING_OUTLASTS_FAILURE",
+            new SourceMutant(CONTROLLER, "controller.LoadPhase", "observing ?", "false ?")),
+        describeDefect(
+            TwinScenarioTest.class,
+            "restartAfterAFailedRestoreKeepsItsRoundUnresolved",
+            "RECORDED_FINDING_OUTLASTS_FAILURE",
             new SourceMutant(
-                CONTROLLER,
-                "controller.RecordingPhase",
-                "read.failure() == null || first == null",
-                "true")),
+                RULES,
+                "rules.trial.EarlyEndRules",
+                "if (hasHarnessStepOnPath())",
+                "if (observed.unplannedFaults().stream().anyMatch(HarnessFailureRules::isMachineFailure))")),
+        describeDefect(
+            TwinScenarioTest.class,
+            "restartAfterAMissedFailoverKeepsItsRoundUnresolved",
+            "RECORDED_FINDING_OUTLASTS_FAILURE",
+            new SourceMutant(
+                RULES,
+                "rules.campaign.SampleRules",
+                "boolean lacksOnlyVerification() {",
+                "boolean lacksOnlyVerification() { if (hasOnlyReasons(Reason.NO_PRIMARY, Reason.ROUND_READ_FAILED)) return true;")),
         describeDefect(
             MachineScenarioTest.class,
             "slowAgentOfTheControllerOnlyDelaysAFault",

@@ -78,7 +78,7 @@ final class SimulatedCoordinator {
         .machines()
         .forEach(
             (endpoint, machine) -> {
-              if (!machine.getProcess().isRunnable()) {
+              if (!machine.isReachable()) {
                 if (missedPollCounts.merge(endpoint, 1, Integer::sum) > MAX_MISSED_POLLS) {
                   lostAgents.add(endpoint);
                 }

@@ -26,7 +26,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 
 /** Creates the machines of one attempt and launches its processes on them. */
 final class SimulatedDeployment {
-  private static final String RECORDING_HOST = "recording";
+  static final String RECORDING_HOST = "recording";
 
   private final Simulator simulator;
   private final TrialMutation mutation;
@@ -90,6 +90,7 @@ final class SimulatedDeployment {
         .recordControllerMove(newPlan.getProcess(ControllerLinks.CONTROLLER).agent());
     environment.processes().get(ControllerLinks.CONTROLLER).retireProcess();
     addProcess(newPlan, newPlan.getProcess(ControllerLinks.CONTROLLER)).launchProcess();
+    environment.machines().values().forEach(SimulatedMachine::updatePartition);
   }
 
   void isolateController() {

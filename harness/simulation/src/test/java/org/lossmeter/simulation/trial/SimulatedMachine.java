@@ -31,6 +31,7 @@ final class SimulatedMachine implements Host {
   private boolean attemptActive = true;
   private boolean attemptKnown = true;
   private boolean diskFull;
+  private Partition partition;
 
   SimulatedMachine(TrialEnvironment environment, Endpoint endpoint) {
     this.environment = environment;
@@ -60,6 +61,41 @@ final class SimulatedMachine implements Host {
             attemptKnown
                 ? operation.get()
                 : CompletableFuture.failedFuture(new RpcException("the attempt is unknown")));
+  }
+
+  /** Carries a call of the controller that takes no simulated link. */
+  @Override
+  public <T> CompletableFuture<T> serveCall(Supplier<CompletableFuture<T>> operation) {
+    return partition == null || hostsController()
+        ? Host.super.serveCall(operation)
+        : partition.awaitEnd().thenCompose(unused -> Host.super.serveCall(operation));
+  }
+
+  boolean isReachable() {
+    return agentProcess.isRunnable() && (partition == null || partition.awaitEnd().isDone());
+  }
+
+  void updatePartition() {
+    if (partition != null) {
+      partition.updatePaths();
+    }
+  }
+
+  private boolean hostsController() {
+    return environment.getMachine(ControllerLinks.CONTROLLER) == this;
+  }
+
+  private void cutOffMachine(MachineFailure failure) {
+    partition = new Partition(environment, endpoint);
+    simulator.scheduleTask(failure.durationMillis() * Simulator.MILLISECOND, partition::healPaths);
+    if (!failure.isPause() && !hostsController()) {
+      simulator.scheduleTask(
+          LEASE_MILLIS * Simulator.MILLISECOND,
+          () -> {
+            attemptActive = false;
+            stopProcesses(false);
+          });
+    }
   }
 
   SimulatedAgent getAgent() {
@@ -107,6 +143,7 @@ final class SimulatedMachine implements Host {
         listProcesses().forEach(process -> process.getProcess().pause(durationNanos));
       }
       case SLOW_AGENT -> pauseAgent(failure);
+      case PARTITIONED -> cutOffMachine(failure);
       case STOPPED_PROCESS -> {
         SupervisedProcess target = environment.processes().get(failure.process());
         target.getProcess().pause(durationNanos);

@@ -39,6 +39,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private static final long MAX_READ_MILLIS = 500;
   private static final long POLL_INTERVAL_NANOS = 100 * Simulator.MILLISECOND;
   private static final long EXPORT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
+  private static final long COMPLETE_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private final TrialEnvironment environment;
@@ -49,6 +50,7 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
   private final List<ReadRows> storedRows = new ArrayList<>();
 
   private ReadRows finalRows;
+  private CompletableFuture<Void> completeReplay;
 
   SimulatedRecording(TrialEnvironment environment, TrialMutation mutation) {
     this.mutation = mutation;
@@ -121,9 +123,15 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     return callLedger(() -> environment.ledger().loadBytes(stored));
   }
 
+  /** After a machine's failure, a replacement controller may have to replay the whole ledger. */
   @Override
   public CompletableFuture<CommittedWrites> replayCommitted(List<Checkpoint> checkpoints) {
-    return callLedger(() -> this);
+    if (completeReplay == null && environment.failures().hasDisturbedTrial()) {
+      completeReplay = awaitDelay(COMPLETE_REPLAY_NANOS);
+    }
+    return completeReplay == null
+        ? callLedger(() -> this)
+        : completeReplay.thenCompose(unused -> callLedger(() -> this));
   }
 
   @Override
@@ -194,7 +202,6 @@ final class SimulatedRecording implements RecordingPort, CommittedWrites {
     List<SimulatedMachine> machines =
         environment.plan().getProcesses(Role.LEDGER).stream()
             .map(node -> environment.getMachine(node.name()))
-            .distinct()
             .toList();
     List<SimulatedMachine> writable =
         machines.stream().filter(SimulatedMachine::canWriteFiles).toList();

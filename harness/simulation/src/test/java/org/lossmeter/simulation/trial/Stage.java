@@ -1,6 +1,8 @@
 package org.lossmeter.simulation.trial;
 
 import java.lang.reflect.Method;
+import java.util.EnumSet;
+import java.util.List;
 
 /** The stages of an attempt. Each begins with a request of the controller. */
 enum Stage {
@@ -13,12 +15,17 @@ enum Stage {
   CHECKPOINT("takeCheckpoint"),
   READ("readNewRows"),
   ROW_STORAGE("storeRows"),
+  /** The ledger has decided a read, and no agent has its segment yet. */
+  SEGMENT("replayCommitted"),
   RESTORE("restoreNode"),
   LOAD_END("stopLoad"),
   SEAL("sealStreams"),
   FINAL_READ("readRows"),
   STAGING("stageRecording"),
   COMMIT("commitRecording");
+
+  /** The stages that random scenarios draw. */
+  static final List<Stage> DRAWN_STAGES = List.copyOf(EnumSet.complementOf(EnumSet.of(SEGMENT)));
 
   private final String requestName;
 

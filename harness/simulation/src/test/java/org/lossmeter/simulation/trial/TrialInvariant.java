@@ -56,6 +56,10 @@ enum TrialInvariant {
   EXEMPTION_NEEDS_MACHINE_FAILURE,
   /** A lost, restarted or full machine leaves no round of a safe preset unresolved. */
   LOST_MACHINE_COSTS_ONLY_A_RERUN,
+  /**
+   * A finding that the ledger or a surviving agent held at a failure of the harness still counts.
+   */
+  RECORDED_FINDING_OUTLASTS_FAILURE,
   /** Every round has the verdict that it has without the failure of one ledger machine. */
   LEDGER_MINORITY_CHANGES_NO_VERDICT,
   /** A failure is no unplanned fault of the rounds that ended before it. */

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.NodeStatus;
@@ -42,7 +43,10 @@ final class TrialSimulation {
       GroundTruth truth,
       List<MachineFailure> machineFailures,
       int nonExemptLossRounds,
-      long eventCount) {
+      long eventCount,
+      Scenario scenario,
+      SegmentList segments,
+      RecordedState recordedState) {
     List<Verdict> roundVerdicts() {
       return SampleChecker.listVerdicts(result);
     }
@@ -81,9 +85,20 @@ final class TrialSimulation {
   /** A failure's message names the seed, the violated invariant and the scenario. */
   static Summary runSeed(
       long seed, Function<Simulator, Scenario> scenarioSource, TrialMutation mutation) {
+    return runSeed(seed, scenarioSource, mutation, summary -> {});
+  }
+
+  /** Like the other overload, with the further invariants of {@code checker}. */
+  static Summary runSeed(
+      long seed,
+      Function<Simulator, Scenario> scenarioSource,
+      TrialMutation mutation,
+      Consumer<Summary> checker) {
     TrialSimulation simulation = new TrialSimulation(seed, scenarioSource, mutation);
     try {
-      return simulation.checkAttempt(simulation.runAttempt());
+      Summary summary = simulation.checkAttempt(simulation.runAttempt());
+      checker.accept(summary);
+      return summary;
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "Seed " + seed + ": " + e.getMessage() + "\n" + simulation.describeRun(), e);
@@ -134,7 +149,10 @@ final class TrialSimulation {
         truth,
         failures.getMachineFailures(),
         failures.countNonExemptRounds(losses, result),
-        simulator.getEventCount());
+        simulator.getEventCount(),
+        scenario,
+        collectSegments(),
+        failures.getRecordedState());
   }
 
   private SegmentList collectSegments() {

@@ -39,7 +39,7 @@ class TrialSimulationTest {
             .distinct()
             .count();
     int possibleCount =
-        MachineFailure.Kind.values().length * Role.values().length * Stage.values().length;
+        MachineFailure.DRAWN_KINDS.size() * Role.values().length * Stage.DRAWN_STAGES.size();
     System.out.printf(
         "%d trials: %s%nreasons: %s%nrounds: %s%n%d machine failures, in %d of %d combinations of kind, role and stage%n",
         seeds.count(),

@@ -1,0 +1,131 @@
+package org.lossmeter.controller.round;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.MachineMonitor;
+import org.lossmeter.controller.log.LogSequence;
+import org.lossmeter.recording.observation.RoundObservation;
+import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.RoleHistory;
+import org.lossmeter.settings.Role;
+
+/**
+ * Records each {@code failover.deadline} that expires without a single primary, although the
+ * controller ran and every machine answered throughout. No later failure of the harness excuses it.
+ */
+final class FailoverDeadlines {
+  private final TrialContext context;
+  private final Runnable expiryListener;
+  private final LogSequence<Expiry> expiryLog;
+  private final List<Expiry> expiries;
+
+  /** The round whose effects have ended and that has no read yet. */
+  private RoundObservation unread = RoundObservation.NONE;
+
+  /** Whether {@link NodeReturn} may still give {@link #unread} a primary. */
+  private boolean nodesMayReturn;
+
+  record Expiry(int round, long millis) {
+    Event toEvent() {
+      return new Event(Role.CONTROLLER.formatName(1), EventKinds.DEADLINE_EXPIRED, "", Map.of())
+          .withMillis(millis);
+    }
+  }
+
+  /** Adopts the expiries of earlier controllers. {@code expiryListener} runs after each new one. */
+  FailoverDeadlines(TrialContext context, Runnable expiryListener) {
+    this.context = context;
+    this.expiryListener = expiryListener;
+    this.expiryLog = new LogSequence<>(context.log(), "expired-deadlines/", Expiry.class);
+    this.expiries = new ArrayList<>(expiryLog.recoverValues());
+  }
+
+  /** Starts the deadline of round {@code number} at the end of its effects. */
+  void startDeadline(int number, RoundObservation round, boolean mayRestartNodes) {
+    unread = round;
+    nodesMayReturn = mayRestartNodes;
+    if (round.effectsEndMillis() != null && !HarnessFailureRules.mayLackPrimary(round)) {
+      context.timers().superviseTask(awaitDeadline(number, round));
+    }
+  }
+
+  void stopDeadline() {
+    unread = RoundObservation.NONE;
+  }
+
+  /** Returns the expiries of round {@code number}, which has no read. */
+  List<Event> listEvents(int number) {
+    return expiries.stream().filter(expiry -> expiry.round == number).map(Expiry::toEvent).toList();
+  }
+
+  /**
+   * A round that is read by {@code endMillis} had only a late failover, unless a machine failed in
+   * between, which may have restarted a hung failover tool.
+   */
+  List<Event> listLastingEvents(int number, long endMillis) {
+    return expiries.stream()
+        .filter(expiry -> expiry.round == number)
+        .filter(expiry -> context.machines().hasFailedBetween(expiry.millis, endMillis))
+        .map(Expiry::toEvent)
+        .toList();
+  }
+
+  /** The deadline starts again after each silence of a machine or of the controller. */
+  private long findStartMillis(RoundObservation round) {
+    return Math.max(
+        Objects.requireNonNull(round.effectsEndMillis()),
+        Math.max(
+            context.machines().getLastSilenceMillis(), context.monitor().getLastGapEndMillis()));
+  }
+
+  private CompletableFuture<?> awaitDeadline(int number, RoundObservation round) {
+    long startMillis = findStartMillis(round);
+    long dueMillis = startMillis + context.getFailoverSettings().deadline().toMillis();
+    return context
+        .clock()
+        .awaitTime(dueMillis)
+        .thenCompose(
+            unused ->
+                hasMissedFailover(round, dueMillis)
+                    ? context
+                        .machines()
+                        .checkAvailability(startMillis)
+                        .thenAccept(
+                            availability ->
+                                handleExpiry(number, round, startMillis, dueMillis, availability))
+                    : CompletableFuture.<Void>completedFuture(null));
+  }
+
+  private void handleExpiry(
+      int number,
+      RoundObservation round,
+      long startMillis,
+      long dueMillis,
+      MachineMonitor.Availability availability) {
+    if (availability == MachineMonitor.Availability.FAILED || !round.equals(unread)) {
+      return;
+    }
+    if (findStartMillis(round) > startMillis) {
+      context.timers().superviseTask(awaitDeadline(number, round));
+      return;
+    }
+    Expiry expiry = new Expiry(number, dueMillis);
+    expiries.add(expiry);
+    expiryListener.run();
+    context.timers().superviseTask(expiryLog.appendValue(expiry));
+    // A replacement controller dates a machine's failure from the last checkpoint.
+    context.timers().superviseTask(context.processMonitor().saveCheckpoint(dueMillis));
+  }
+
+  private boolean hasMissedFailover(RoundObservation round, long dueMillis) {
+    RoleHistory history = context.monitor().getHistory();
+    int primaryCount = history.listPrimaries(dueMillis).size();
+    return round.equals(unread) && (primaryCount > 1 || (primaryCount == 0 && !nodesMayReturn));
+  }
+}
