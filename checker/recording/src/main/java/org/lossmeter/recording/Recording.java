@@ -73,7 +73,10 @@ public record Recording(
     int accountCount = trial.settings().at("/load/accounts").asInt();
     return accountCount < 2 || trial.invalidity() != null || trial.seal() == null
         ? 0
-        : AccountBalance.countMismatches(balances, state.valid(), accountCount);
+        : AccountBalance.countMismatches(
+            balances,
+            ClientSlots.of(trial.settings()).selectProbeWrites(state.valid()),
+            accountCount);
   }
 
   /** Returns a recording without writes, for a {@code trial} that states its invalidity. */

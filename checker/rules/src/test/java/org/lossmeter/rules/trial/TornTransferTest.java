@@ -33,6 +33,32 @@ class TornTransferTest {
   }
 
   @Test
+  void applicationsWriteIsNoTransfer() {
+    RecordingBuilder builder =
+        new RecordingBuilder()
+            .addPresent(1, 1, WRITE_COUNT, Outcome.ACKNOWLEDGED)
+            .addPresent(2, 1, 5, Outcome.ACKNOWLEDGED);
+    builder.settings =
+        Json.getMapper()
+            .valueToTree(
+                Map.of(
+                    "load",
+                    Map.of("accounts", ACCOUNT_COUNT, "clients", 1, "application_clients", 1)));
+    Recording recording = builder.build();
+
+    assertThat(
+            recording
+                .withBalances(List.copyOf(computeBalances(WRITE_COUNT).values()))
+                .countTornAccounts())
+        .isZero();
+    assertThat(
+            recording
+                .withBalances(List.copyOf(computeBalances(WRITE_COUNT - 1).values()))
+                .countTornAccounts())
+        .isEqualTo(2);
+  }
+
+  @Test
   void debitWithoutItsCreditIsAnAnomaly() throws IOException {
     Map<Integer, AccountBalance> balances = computeBalances(WRITE_COUNT);
     int creditedAccount = Transfer.of(1, WRITE_COUNT, ACCOUNT_COUNT).toAccount();
