@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.function.IORunnable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.NodeStatus;
@@ -294,6 +295,11 @@ class MysqlClusterAdmin implements ClusterAdmin {
     if (awaitsReplicaSet) {
       ServerVariables.storeSemiSyncVariable(session, ServerVariables.WAIT_COUNT, replicaSet.size());
     }
+  }
+
+  /** Runs {@code change} while the administrator can write to the tables of {@code node}. */
+  void runWithWriteAccess(String node, IORunnable change) throws IOException {
+    change.run();
   }
 
   /** See {@link NodeSession#changeReplication}. */

@@ -8,7 +8,6 @@ final class MysqlErrors {
   static final int NO_SUCH_THREAD = 1094;
   static final int TABLE_ACCESS_DENIED = 1142;
   static final int NO_SUCH_TABLE = 1146;
-  static final int LOCK_WAIT_TIMEOUT = 1205;
   static final int MISSING_PRIVILEGE = 1227;
   static final int OPTION_PREVENTS_STATEMENT = 1290;
 

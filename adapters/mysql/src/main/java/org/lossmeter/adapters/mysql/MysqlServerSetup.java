@@ -97,7 +97,8 @@ final class MysqlServerSetup implements ServerSetup {
         startReadOnly(request, admin);
         directory.syncVolume();
       }
-      rewind.rewindReplica(directory.isDamaged());
+      admin.runWithWriteAccess(
+          request.node().name(), () -> rewind.rewindReplica(directory.isDamaged()));
     }
   }
 

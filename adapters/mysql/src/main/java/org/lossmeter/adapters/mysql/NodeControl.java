@@ -55,6 +55,27 @@ record NodeControl(
     return isOff(session.queryText("SELECT @@read_only"));
   }
 
+  /**
+   * Turns off a failover tool's {@code super_read_only}, which refuses the administrator's writes
+   * too, and returns whether it was on. {@code read_only} stays on.
+   */
+  static boolean suspendSuperReadOnly(SqlSession session) throws SQLException {
+    boolean enabled =
+        !session
+            .queryRows(
+                "SHOW GLOBAL VARIABLES WHERE Variable_name = 'super_read_only' AND Value = 'ON'")
+            .isEmpty();
+    if (enabled) {
+      session.executeStatement("SET GLOBAL super_read_only = OFF");
+    }
+    return enabled;
+  }
+
+  /** Reverts {@link #suspendSuperReadOnly}, unless the tool has promoted the node since. */
+  static void resumeSuperReadOnly(SqlSession session) throws SQLException {
+    session.executeStatement("SET GLOBAL super_read_only = @@GLOBAL.read_only");
+  }
+
   static void storeApplyStalled(SqlSession session, boolean stalled) throws SQLException {
     storeFlag(session, "apply_stalled", stalled);
   }

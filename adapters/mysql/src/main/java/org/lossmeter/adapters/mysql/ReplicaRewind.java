@@ -79,6 +79,9 @@ final class ReplicaRewind implements AutoCloseable {
     BinlogCursor cursor = BinlogCursor.parseText(damaged ? RowReader.NO_CURSOR : request.cursor());
     IdentitySet reported = damaged ? new IdentitySet() : checkLoggedRows(cursor);
     long term = admin.getStatus(primary).term();
+    if (application != null && !mustSkip) {
+      checkApplicationRows(application, term);
+    }
     boolean skipping = mustSkip || !canContinue(term);
     if (!skipping) {
       reportTornAccounts();
@@ -125,7 +128,66 @@ final class ReplicaRewind implements AutoCloseable {
     if (skipping) {
       requireApplicationRows(application);
     }
-    return skipping || (differences.isEmpty() && hasApplicationRows(application));
+    try {
+      return skipping || (differences.isEmpty() && hasApplicationRows(application));
+    } catch (ApplicationSql.DamagedTableException damage) {
+      return false;
+    }
+  }
+
+  /**
+   * Reports the application's rows that the node lacks although it has applied their transactions.
+   * An application commits in any order, so only a node that has caught up shows which those are.
+   */
+  private void checkApplicationRows(ApplicationSql sql, long term) throws IOException {
+    if (admin.getStatus(node).diskIncomplete()) {
+      return;
+    }
+    IdentitySet missing = readApplicationRows(sql, primary);
+    try {
+      missing = missing.subtract(readApplicationRows(sql, node));
+      if (missing.isEmpty() || !followPrimary(term)) {
+        return;
+      }
+      // The second pass covers a commit that the primary's table showed before its GTIDs did.
+      for (int count = 0; count < 2 && !missing.isEmpty(); count++) {
+        if (!catchUp(awaitCommits(primary))) {
+          return;
+        }
+        missing = missing.subtract(readApplicationRows(sql, node));
+      }
+    } catch (ApplicationSql.DamagedTableException e) {
+      request.reportObservation(Kind.MISSING_ROWS, 0, String.valueOf(e.getMessage()));
+      return;
+    }
+    long missingCount =
+        missing.isEmpty()
+            ? 0
+            : missing.intersect(readApplicationRows(sql, primary)).getCardinality();
+    if (missingCount > 0) {
+      request.reportObservation(
+          Kind.MISSING_ROWS,
+          missingCount,
+          "it lacks the application's rows of transactions that it has applied");
+    }
+  }
+
+  /** Returns false if the node is empty, or its GTIDs would not show what it lacks. */
+  private boolean followPrimary(long term) throws IOException {
+    ReplicationState replication = queryReplication();
+    // A failover tool's primaries share one MariaDB domain, in which a node that is ahead skips.
+    boolean ambiguous =
+        flavor instanceof MariadbFlavor
+            && request.node().plan().settings().failover().hasCommandManager()
+            && replication.applied().countMissingFrom(awaitCommits(primary)) > 0;
+    if (ambiguous
+        || replication.applied().countTransactions() == 0
+        || !replication.lastError().isEmpty()
+        || lacksUnloggedTransactions(replication.applied())) {
+      return false;
+    }
+    admin.repoint(node, term, primary);
+    return true;
   }
 
   /** A later round would count each row that the copy omitted as a lost write. */
@@ -257,8 +319,7 @@ final class ReplicaRewind implements AutoCloseable {
 
   private boolean canContinue(long term) throws IOException {
     NodeStatus status = admin.getStatus(node);
-    ReplicationState replication =
-        pool.runQuery(node, TIMEOUT, session -> ReplicationState.queryState(session, flavor));
+    ReplicationState replication = queryReplication();
     return !status.diskIncomplete()
         && primary.equals(status.upstream())
         && status.applied().term() == term
@@ -266,6 +327,10 @@ final class ReplicaRewind implements AutoCloseable {
         && replication.lastError().isEmpty()
         && replication.received().countMissingFrom(awaitCommits(primary)) == 0
         && !lacksUnloggedTransactions(replication.applied());
+  }
+
+  private ReplicationState queryReplication() throws IOException {
+    return pool.runQuery(node, TIMEOUT, session -> ReplicationState.queryState(session, flavor));
   }
 
   /** Without {@code log_replica_updates}, the primary can send only those of its own term. */
@@ -288,10 +353,13 @@ final class ReplicaRewind implements AutoCloseable {
   }
 
   /**
-   * The copy of the application's tables waits for the primary's commits, which may wait for this
-   * node. So the node first becomes a replica that confirms them, and applies none.
+   * The copy of the user's tables waits for the primary's commits, which may wait for this node. So
+   * the node first becomes a replica that confirms them, and applies none.
    */
   private void skipToPrimary(long term) throws IOException {
+    UserTableCopier copier =
+        new UserTableCopier(index.connector(), index.attemptId(), primary, node);
+    boolean copying = application != null || copier.hasTables();
     resetGtids(
         session -> {
           // Read after the applier has stopped, these GTIDs include all that it applied.
@@ -299,7 +367,7 @@ final class ReplicaRewind implements AutoCloseable {
           return pool.runQuery(
               primary, TIMEOUT, source -> flavor.queryRewindGtids(source, applied));
         },
-        /* applyStalled= */ application != null);
+        /* applyStalled= */ copying);
     admin.repoint(node, term, primary);
     if (application != null) {
       // A rebuilt node also lacks the application's views and procedures.
@@ -310,9 +378,10 @@ final class ReplicaRewind implements AutoCloseable {
             session.executeStatement("SET SESSION sql_log_bin = 0");
             application.runSetup(session);
           });
+    }
+    if (copying) {
       String gtids =
-          new UserTableCopier(index.connector(), index.attemptId(), primary, node)
-              .copyTables(source -> flavor.queryRewindGtids(source, flavor.queryApplied(source)));
+          copier.copyTables(source -> flavor.queryRewindGtids(source, flavor.queryApplied(source)));
       resetGtids(session -> gtids, /* applyStalled= */ false);
       admin.repoint(node, term, primary);
     }
@@ -361,15 +430,33 @@ final class ReplicaRewind implements AutoCloseable {
             .union(own.get().duplicates().subtract(later.duplicates())));
   }
 
-  /** Throws if the node applies none of its missing transactions within {@link #TIMEOUT}. */
   private void awaitApplier(GtidPosition target) throws IOException {
+    if (!catchUp(target)) {
+      throw new IOException(
+          "%s has stopped applying %s. %s"
+              .formatted(node, target.formatList(), queryReplication().lastError())
+              .strip());
+    }
+  }
+
+  /**
+   * Returns false if a replication thread has failed, or if the node applies none of its missing
+   * transactions within {@link #TIMEOUT}.
+   */
+  private boolean catchUp(GtidPosition target) throws IOException {
     for (long count = countUnapplied(target); count > 0; count = countUnapplied(target)) {
-      long previousCount = count;
-      if (!Polling.waitUntil(TIMEOUT, () -> countUnapplied(target) == 0)
-          && countUnapplied(target) >= previousCount) {
-        throw new IOException(node + " has stopped applying " + target.formatList());
+      Polling.waitUntil(TIMEOUT, () -> countUnapplied(target) == 0 || hasReplicationFailed());
+      if (countUnapplied(target) >= count) {
+        return false;
       }
     }
+    return true;
+  }
+
+  private boolean hasReplicationFailed() throws IOException {
+    ReplicationState replication = queryReplication();
+    return !replication.lastError().isEmpty()
+        && !(replication.applying() && replication.receiving());
   }
 
   private long countUnapplied(GtidPosition target) throws IOException {

@@ -5,6 +5,7 @@ import static org.lossmeter.adapters.mysql.ClusterChecks.STATUS_TIMEOUT;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.NodeStatus;
@@ -139,6 +140,23 @@ final class ToolManagedAdmin extends MysqlClusterAdmin {
           new SourceFlag(session).clearIfSuspended();
           attachReplica(server, primary);
         });
+  }
+
+  @Override
+  public void setApplyStalled(String node, boolean stalled) throws IOException {
+    runWithWriteAccess(node, () -> super.setApplyStalled(node, stalled));
+  }
+
+  @Override
+  void runWithWriteAccess(String node, IORunnable change) throws IOException {
+    boolean suspended = pool.runQuery(node, COMMAND_TIMEOUT, NodeControl::suspendSuperReadOnly);
+    try {
+      change.run();
+    } finally {
+      if (suspended) {
+        pool.runUpdate(node, COMMAND_TIMEOUT, NodeControl::resumeSuperReadOnly);
+      }
+    }
   }
 
   @Override

@@ -44,6 +44,14 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
     }
   }
 
+  /** Returns whether the primary has a table of an application or a failover tool. */
+  boolean hasTables() throws IOException {
+    try (SqlSessionPool pool = new SqlSessionPool(connector)) {
+      return pool.runQuery(
+          primary, TIMEOUT, session -> !listTables(session, attemptId, "TRUE").isEmpty());
+    }
+  }
+
   /**
    * Copies one snapshot. {@code gtidQuery} runs on the primary at the instant of that snapshot, and
    * its result is returned. The node's applier must be stopped.
@@ -76,7 +84,7 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       return gtids;
     } catch (SQLException e) {
       throw new IOException(
-          "copying the application's tables from %s to %s failed: %s"
+          "copying the user's tables from %s to %s failed: %s"
               .formatted(primary, node, e.getMessage()),
           e);
     }
@@ -97,8 +105,9 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       try {
         lockTables(lock, listTables(lock, application.attemptId(), "engine <> 'InnoDB'"));
       } catch (SQLException e) {
-        // A commit that waits for a replica keeps its lock, and the query may not need that table.
-        if (e.getErrorCode() != MysqlErrors.LOCK_WAIT_TIMEOUT) {
+        // A table may be damaged, or locked by a commit that waits for a replica. The query fails
+        // itself if it needs that table.
+        if (e.getErrorCode() <= 0) {
           throw e;
         }
       }
@@ -133,7 +142,7 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
             """
             SELECT table_schema AS owner, table_name AS name FROM information_schema.tables
             WHERE table_type NOT LIKE '%%VIEW' AND table_schema NOT IN ('mysql', 'sys', 'performance_schema')
-              AND NOT (table_schema = ? AND table_name IN (?, ?, 'node_control', 'restored_rows')) AND %s
+              AND NOT (table_schema = ? AND table_name IN (?, ?, 'node_control', 'restored_rows', 'user_options')) AND %s
             ORDER BY table_type <> 'SEQUENCE'
             """
                 .formatted(condition),

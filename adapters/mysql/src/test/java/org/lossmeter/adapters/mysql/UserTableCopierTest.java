@@ -30,6 +30,7 @@ import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.observation.RestoreObservation;
 
 @Tag("extended")
 class UserTableCopierTest {
@@ -215,6 +216,78 @@ class UserTableCopierTest {
     } catch (SQLException ended) {
       // The test has stopped the server.
     }
+  }
+
+  /** The replica loses rows, then its table's index file, and then the table. */
+  @Test
+  void restoreReportsTheApplicationsMissingRowsBeforeItCopiesThem(@TempDir Path directory)
+      throws IOException {
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            "applications: {shop: {command: [cat], read: 'SELECT 5, id FROM orders', setup: ['CREATE TABLE IF NOT EXISTS orders (id INT) ENGINE=MyISAM']}}");
+    cluster.startConfiguredCluster(
+        directory,
+        localFile,
+        "mariadb",
+        "database.nodes=2",
+        "fault.type=none",
+        "replication.mode=async",
+        "load.application=shop");
+    MysqlStatements.executeStatements(cluster, NODE_2, "STOP REPLICA");
+    insertOrder(1);
+    assertThat(restoreAndListDamage()).as("a replica that only lags").isEmpty();
+
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "STOP REPLICA", "SET sql_log_bin = 0", "DELETE FROM orders");
+    insertOrder(2);
+    assertThat(restoreAndListDamage()).containsExactly(1L);
+
+    MysqlStatements.executeStatements(cluster, NODE_2, "FLUSH LOCAL TABLES");
+    Files.write(directory.resolve(NODE_2 + "-data/server/data/lossmeter/orders.MYI"), new byte[0]);
+    assertThat(restoreAndListDamage()).containsExactly(0L);
+
+    MysqlStatements.executeStatements(cluster, NODE_2, "SET sql_log_bin = 0", "DROP TABLE orders");
+    assertThat(restoreAndListDamage()).containsExactly(2L);
+  }
+
+  @Test
+  void rewindCopiesAToolsTableDespiteItsSuperReadOnly(@TempDir Path directory) throws IOException {
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"), "failover_tools: {ours: {start: [sleep, infinity]}}");
+    cluster.startConfiguredCluster(
+        directory, localFile, "mysql", "failover.tool=ours", "replication.mode=async");
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "STOP REPLICA", "SET GLOBAL super_read_only = ON");
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_1,
+        "CREATE DATABASE percona",
+        "CREATE TABLE percona.heartbeat (id INT PRIMARY KEY)",
+        "INSERT INTO percona.heartbeat VALUES (7)");
+
+    cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR);
+    cluster.getAdmin().setApplyStalled(NODE_2, true);
+
+    assertThat(
+            MysqlStatements.queryText(
+                cluster,
+                NODE_2,
+                "SELECT CONCAT(id, ' ', @@super_read_only) FROM percona.heartbeat"))
+        .isEqualTo("7 1");
+  }
+
+  private void insertOrder(int id) throws IOException {
+    MysqlStatements.executeStatements(cluster, NODE_1, "INSERT INTO orders VALUES (" + id + ")");
+  }
+
+  /** Returns the row count of each damage that the restore of the replica reports. */
+  private List<Long> restoreAndListDamage() throws IOException {
+    return cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR).stream()
+        .filter(observation -> observation.kind().isDamage())
+        .map(RestoreObservation::rowCount)
+        .toList();
   }
 
   private UserTableCopier createCopier() {

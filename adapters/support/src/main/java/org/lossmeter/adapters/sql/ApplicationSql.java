@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -19,6 +20,25 @@ import org.lossmeter.settings.Application;
  */
 public record ApplicationSql(Application application, String attemptId) {
   private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The SQLSTATEs of an undefined table, schema or function. */
+  private static final Set<String> UNDEFINED_STATES = Set.of("42P01", "3F000", "42883", "42S02");
+
+  /** MySQL's errors for an undefined database or function, whose SQLSTATE is generic. */
+  private static final Set<Integer> UNDEFINED_CODES = Set.of(1049, 1305);
+
+  /** MySQL's errors for a table whose files are missing, corrupt or marked as crashed. */
+  private static final Set<Integer> DAMAGE_CODES =
+      Set.of(29, 126, 127, 130, 144, 145, 1017, 1034, 1194, 1195, 1712, 1877);
+
+  /** The server has refused {@code read} because a table is damaged. */
+  public static final class DamagedTableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private DamagedTableException(String message) {
+      super(message);
+    }
+  }
 
   public static Optional<ApplicationSql> find(AdapterContext context) {
     return context
@@ -42,6 +62,7 @@ public record ApplicationSql(Application application, String attemptId) {
     readRows(
         connector,
         primary,
+        /* mayBeUndefined= */ false,
         row -> {
           throw new PermanentSetupException(
               formatName("read")
@@ -57,27 +78,37 @@ public record ApplicationSql(Application application, String attemptId) {
         application.setup().stream().map(sql -> Application.bindAttempt(sql, attemptId)).toList());
   }
 
-  /** SQL NULL is passed as 0, which is no client ID or sequence number. */
+  /**
+   * SQL NULL is passed as 0, which is no client ID or sequence number. The query has succeeded at
+   * set-up, so a node that lacks its tables has lost them, and returns no row.
+   */
   public void readIdentities(
       SqlConnector connector, String node, ApplicationSupport.RowConsumer rows) throws IOException {
-    readRows(connector, node, row -> rows.acceptRow(row.getLong(1), row.getLong(2)));
+    readRows(
+        connector,
+        node,
+        /* mayBeUndefined= */ true,
+        row -> rows.acceptRow(row.getLong(1), row.getLong(2)));
   }
 
   private interface RowHandler {
     void handleRow(ResultSet row) throws SQLException, IOException;
   }
 
-  private void readRows(SqlConnector connector, String node, RowHandler handler)
+  private void readRows(
+      SqlConnector connector, String node, boolean mayBeUndefined, RowHandler handler)
       throws IOException {
     try (Connection connection =
         SqlStateReader.openReadConnection(connector, node, Connection.TRANSACTION_READ_COMMITTED)) {
-      runRead(connection, node, handler);
+      runRead(connection, node, mayBeUndefined, handler);
     } catch (SQLException e) {
       throw new IOException("cannot connect to " + node + ": " + e.getMessage(), e);
     }
   }
 
-  private void runRead(Connection connection, String node, RowHandler handler) throws IOException {
+  private void runRead(
+      Connection connection, String node, boolean mayBeUndefined, RowHandler handler)
+      throws IOException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(SqlStateReader.FETCH_ROW_COUNT);
@@ -93,7 +124,16 @@ public record ApplicationSql(Application application, String attemptId) {
         handler.handleRow(rows);
       }
     } catch (SQLException e) {
-      throw SqlWorkload.describeFailure(formatName("read") + " on " + node, e);
+      IOException failure = SqlWorkload.describeFailure(formatName("read") + " on " + node, e);
+      if (DAMAGE_CODES.contains(e.getErrorCode())) {
+        throw new DamagedTableException(String.valueOf(failure.getMessage()));
+      }
+      boolean undefined =
+          UNDEFINED_STATES.contains(String.valueOf(e.getSQLState()))
+              || UNDEFINED_CODES.contains(e.getErrorCode());
+      if (!mayBeUndefined || !undefined) {
+        throw failure;
+      }
     }
   }
 

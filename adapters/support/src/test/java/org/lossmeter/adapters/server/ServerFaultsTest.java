@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.server;
 
-import org.lossmeter.common.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.volume.Volume;
 
