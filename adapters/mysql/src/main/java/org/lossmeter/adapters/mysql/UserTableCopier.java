@@ -185,6 +185,8 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
     List<String> names = new ArrayList<>();
     List<String> selected = new ArrayList<>();
     List<String> inserted = new ArrayList<>();
+    List<String> pathQueries = new ArrayList<>();
+    List<Integer> jsonIndexes = new ArrayList<>();
     for (SqlRow column :
         source.queryRows(
             "SELECT column_name AS name, data_type AS type FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND COALESCE(generation_expression, '') = ''",
@@ -192,31 +194,38 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
             table.name())) {
       String name = quoteIdentifier(column.getText("name"));
       String type = column.getText("type");
+      if (type.equals("json")) {
+        jsonIndexes.add(names.size());
+        pathQueries.add(TypedJson.formatPathsQuery(name));
+      }
       names.add(name);
       // The text of a FLOAT has only six digits, and MySQL takes no bytes as JSON.
       selected.add("CAST(" + name + (type.equals("float") ? " + 0e0" : "") + " AS BINARY)");
       inserted.add(type.equals("json") ? "CONVERT(? USING utf8mb4)" : "?");
     }
+    selected.addAll(pathQueries);
+    String insertPrefix =
+        "INSERT INTO " + table.quoteName() + " (" + String.join(", ", names) + ")";
     try (Statement select = source.connection().createStatement();
         PreparedStatement insert =
-            destination
-                .connection()
-                .prepareStatement(
-                    "INSERT INTO %s (%s) VALUES (%s)"
-                        .formatted(
-                            table.quoteName(),
-                            String.join(", ", names),
-                            String.join(", ", inserted)))) {
+            destination.connection().prepareStatement(insertPrefix + formatValues(inserted))) {
       select.setFetchSize(BATCH_ROWS);
       ResultSet rows =
           select.executeQuery(
               "SELECT " + String.join(", ", selected) + " FROM " + table.quoteName());
       destination.executeStatement("START TRANSACTION");
       for (long rowCount = 1; rows.next(); rowCount++) {
-        for (int column = 1; column <= names.size(); column++) {
-          insert.setBytes(column, rows.getBytes(column));
+        List<String> values = prepareTypedValues(destination, rows, inserted, jsonIndexes);
+        if (values.equals(inserted)) {
+          bindValues(insert, rows, values);
+          insert.addBatch();
+        } else {
+          try (PreparedStatement typedInsert =
+              destination.connection().prepareStatement(insertPrefix + formatValues(values))) {
+            bindValues(typedInsert, rows, values);
+            typedInsert.execute();
+          }
         }
-        insert.addBatch();
         if (rowCount % BATCH_ROWS == 0) {
           insert.executeBatch();
         }
@@ -224,6 +233,41 @@ record UserTableCopier(SqlConnector connector, String attemptId, String primary,
       insert.executeBatch();
       destination.executeStatement("COMMIT");
     }
+  }
+
+  /**
+   * Returns {@code inserted} with an expression without a parameter for each document of {@code
+   * row} that its text does not reproduce. The row's last columns belong to {@code jsonIndexes}.
+   */
+  private static List<String> prepareTypedValues(
+      SqlSession destination, ResultSet row, List<String> inserted, List<Integer> jsonIndexes)
+      throws SQLException {
+    List<String> values = new ArrayList<>(inserted);
+    int pathsColumn = inserted.size();
+    for (int index : jsonIndexes) {
+      String paths = row.getString(++pathsColumn);
+      if (paths != null) {
+        String variable = "@document_" + index;
+        destination.executeStatement(
+            "SET " + variable + " = " + inserted.get(index), (Object) row.getBytes(index + 1));
+        values.set(index, TypedJson.formatDocument(variable, paths));
+      }
+    }
+    return values;
+  }
+
+  private static void bindValues(PreparedStatement insert, ResultSet row, List<String> values)
+      throws SQLException {
+    int parameterCount = 0;
+    for (int index = 0; index < values.size(); index++) {
+      if (values.get(index).contains("?")) {
+        insert.setBytes(++parameterCount, row.getBytes(index + 1));
+      }
+    }
+  }
+
+  private static String formatValues(List<String> values) {
+    return " VALUES (" + String.join(", ", values) + ")";
   }
 
   private static void runText(SqlSession session, String sql) throws SQLException {

@@ -36,7 +36,7 @@ import org.lossmeter.recording.observation.RestoreObservation;
 class UserTableCopierTest {
   private static final int WRITER_COUNT = 6;
   private static final String ROWS_QUERY =
-      "SELECT id, HEX(note), HEX(content), amount, ratio + 0e0, UNIX_TIMESTAMP(created), document, HEX(flags), state, doubled, counter FROM shop.`odd ?``name` ORDER BY id";
+      "SELECT id, HEX(note), HEX(content), amount, ratio + 0e0, UNIX_TIMESTAMP(created), document, JSON_TYPE(JSON_EXTRACT(document, '$.b[0]')), JSON_TYPE(JSON_EXTRACT(document, '$.b[1]')), JSON_TYPE(JSON_EXTRACT(document, '$.b[2]')), JSON_TYPE(JSON_EXTRACT(document, '$.b[3]')), HEX(flags), state, doubled, counter FROM shop.`odd ?``name` ORDER BY id";
 
   @RegisterExtension final ServerCluster cluster = new ServerCluster();
 
@@ -62,7 +62,7 @@ class UserTableCopierTest {
               """
               INSERT INTO shop.`odd ?``name` (id, note, content, amount, ratio, created, document, flags, state, counter) VALUES
                 (0, _latin1 x'e9', x'00ff275c', 12345678901234567890.0123456789, 1.2345678, '2024-03-31 02:30:00.000001',
-                  JSON_OBJECT('a', _utf8mb4 x'c3a9'), b'100000001', '1', 1),
+                  JSON_OBJECT('a', _utf8mb4 x'c3a9', 'b', JSON_ARRAY(NOW(3), CURDATE(), CURTIME(), '2024-03-31'), 'c "?', x'41'), b'100000001', '1', 1),
                 (5, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
               """)) {
         statement.execute(sql);
