@@ -18,7 +18,6 @@ import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.WriteListing;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.rules.legacy.LegacyImporter;
-import org.lossmeter.rules.trial.Reconciler;
 import org.lossmeter.rules.trial.VerdictRules;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -66,10 +65,12 @@ final class WritesCommand implements Callable<Integer> {
     }
     Optional<Invalidity> invalidity = VerdictRules.findInvalidity(recording.trial());
     if (invalidity.isPresent()) {
-      if (selection == WriteListing.Selection.LOST) {
-        listRoundLoss(
-            (importer == null ? Reconciler.reconcile(recording) : importer.importResult())
-                .roundFindings());
+      if (selection == WriteListing.Selection.LOST && importer != null) {
+        listRoundLoss(importer.importResult().roundFindings());
+      } else if (selection == WriteListing.Selection.LOST) {
+        try (Writer output = StandardOutput.openWriter()) {
+          WriteListing.writeRoundLoss(recording, round, output);
+        }
       }
       return reportInvalidity(invalidity.get());
     }
@@ -83,6 +84,7 @@ final class WritesCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
+  /** An earlier format stored only the first ranges of each round's lost writes. */
   private void listRoundLoss(List<RoundFindings> findings) throws IOException {
     List<RoundFindings> losing =
         findings.stream()

@@ -5,11 +5,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Csv;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
@@ -19,6 +21,7 @@ import org.lossmeter.result.WriteClass;
 import org.lossmeter.rules.legacy.LegacyRecount;
 import org.lossmeter.rules.trial.Classification;
 import org.lossmeter.rules.trial.Rounds;
+import org.lossmeter.rules.trial.TrialConclusions;
 
 /** Lists writes as CSV, one line per write. */
 public final class WriteListing {
@@ -85,15 +88,47 @@ public final class WriteListing {
     if (onlyRound != null && (onlyRound < 1 || onlyRound > parts.size())) {
       throw new UsageException("--round is " + onlyRound + "; expected 1 to " + parts.size());
     }
+    writeRounds(recording, parts, onlyRound, parts.size() > 1, output);
+  }
+
+  /**
+   * Streams every write that the rounds of an invalid trial found lost, with the column {@code
+   * round}. Writes nothing if there is none.
+   */
+  public static void writeRoundLoss(
+      Recording stored, @Nullable Integer onlyRound, Appendable output) throws IOException {
+    Recording recording = stored.withTrial(TrialConclusions.deriveTrial(stored));
+    Invalidity invalidity = recording.trial().invalidity();
+    if (invalidity != null && invalidity.afterFinalRead()) {
+      recording = recording.withTrial(recording.trial().withInvalidity(null));
+    }
+    Rounds rounds = new Rounds(recording);
+    List<IdentitySet> parts =
+        rounds.splitByRound(new Classification(rounds).getIdentities(WriteClass.LOST));
+    if (IntStream.range(0, parts.size())
+        .anyMatch(
+            index ->
+                (onlyRound == null || onlyRound == index + 1) && !parts.get(index).isEmpty())) {
+      writeRounds(recording, parts, onlyRound, /* roundColumn= */ true, output);
+    }
+  }
+
+  private static void writeRounds(
+      Recording recording,
+      List<IdentitySet> parts,
+      @Nullable Integer onlyRound,
+      boolean roundColumn,
+      Appendable output)
+      throws IOException {
     Function<String, Map<Integer, Marker>> markersByName = recording.indexMarkers();
     WriteListing listing = new WriteListing(output);
-    listing.chunk.append(parts.size() == 1 ? "\n" : ",round\n");
+    listing.chunk.append(roundColumn ? ",round\n" : "\n");
     try {
       for (int number = 1; number <= parts.size(); number++) {
         if (onlyRound == null || onlyRound == number) {
           Map<Integer, Marker> markers =
               markersByName.apply(Marker.qualifyStep(number, Marker.REFERENCE_STEP));
-          String lineEnd = parts.size() == 1 ? "\n" : "," + number + "\n";
+          String lineEnd = roundColumn ? "," + number + "\n" : "\n";
           recording
               .outcomes()
               .streamRanges(parts.get(number - 1))
@@ -108,8 +143,8 @@ public final class WriteListing {
   }
 
   /**
-   * Streams the lost writes that the {@code rounds} of an invalid trial list. Their offsets and
-   * nodes are unknown.
+   * Streams the lost writes that the {@code rounds} of an imported invalid trial list. Their
+   * offsets and nodes are unknown.
    */
   public static void writeCsv(List<RoundFindings> rounds, Appendable output) throws IOException {
     WriteListing listing = new WriteListing(output);
