@@ -84,7 +84,10 @@ public record AttemptChain(Continuation origin, List<AttemptSummary> attempts) {
       return false;
     }
     AttemptSummary last = judged.get(judged.size() - 1);
-    boolean interrupted = last.evidence().interrupted() && !last.verdict().isConclusive();
+    boolean interrupted =
+        last.evidence().interrupted()
+            && !last.verdict().isConclusive()
+            && countRemainingRounds() > 0;
     long conclusiveCount =
         sumOncePerSeed(judged, attempt -> attempt.evidence().rounds().conclusive());
     return judged.stream().anyMatch(attempt -> hasLoss(attempt) || decidesAlone(attempt))

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
@@ -32,6 +34,22 @@ class AttemptChainTest {
     assertThat(totals.counts().issued()).isEqualTo(600);
     assertThat(totals.lossBounds()).isEqualTo(LossBounds.ZERO);
     assertThat(totals.hasUpperBound()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true", "99, false"})
+  void interruptionCompletesATrialOnlyAfterItsLastRound(int finishedCount, boolean expected) {
+    AttemptSummary interrupted =
+        CampaignModel.createAttempt(
+            attempt -> {
+              attempt.loseMachineAfter(finishedCount);
+              attempt.verdict = Verdict.INCONCLUSIVE;
+              attempt.stoppedByHarness = false;
+              attempt.interrupted = true;
+            });
+
+    assertThat(AttemptChain.completesTrial(List.of(interrupted), Expectation.ZERO_LOSS))
+        .isEqualTo(expected);
   }
 
   @Test
