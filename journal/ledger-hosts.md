@@ -23,7 +23,7 @@ that a service must share its fsyncs.
 
 The agent talks to each node over a channel of the host's standard input and output, with the control lines of any role process. An incarnation has exited
 only when the host has confirmed that its threads have ended, or when the host has died, so two incarnations never share a file. A host that does not
-confirm within 20 s is killed. The last node ends with its host, which makes a single trial behave as before.
+confirm within 20 s was killed, until [a stalled disk](bugs/closing-ledger-node-halts-shared-jvm.md) showed the cost. It now must only answer pings. The last node ends with its host, which makes a single trial behave as before.
 
 At first, an uncaught exception halted the whole host, because a node with inconsistent state must not vote while it closes. A bug that one attempt
 triggered on a majority of its nodes could then make up to 31 neighbours invalid. Every call into a node passes `FailFast` on the node's one event loop, so that class

@@ -27,6 +27,9 @@ import org.lossmeter.settings.ProcessConfiguration;
  * the host.
  */
 public final class RoleHost {
+  /** The host closes a channel at once if this is its first line. */
+  public static final String PING_LINE = "ping";
+
   /** The threads that an instance starts inherit its log. */
   private static final ThreadLocal<@Nullable OutputStream> INSTANCE_LOG =
       new InheritableThreadLocal<>();
@@ -87,7 +90,11 @@ public final class RoleHost {
 
   private static void serveChannel(LineMultiplexer.Channel channel, InstanceFactory factory) {
     try (OutputStream output = channel.getOutput()) {
-      Launch launch = Json.fromBytes(channel.readLine(), Launch.class);
+      byte[] firstLine = channel.readLine();
+      if (new String(firstLine, UTF_8).strip().equals(PING_LINE)) {
+        return;
+      }
+      Launch launch = Json.fromBytes(firstLine, Launch.class);
       try (OutputStream log = new FileOutputStream(launch.logFile(), /* append= */ true)) {
         INSTANCE_LOG.set(log);
         INSTANCE_CHANNEL.set(channel);

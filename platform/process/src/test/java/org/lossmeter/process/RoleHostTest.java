@@ -100,6 +100,21 @@ class RoleHostTest {
   }
 
   @Test
+  void answersAPingWithoutEndingAnInstance() throws Exception {
+    LineMultiplexer.Channel healthy = startInstance(HEALTHY);
+    assertThat(healthy.readLine()).asString(UTF_8).contains(ControlRequest.READY_LINE);
+    LineMultiplexer.Channel ping = multiplexer.openChannel(nextChannelId++);
+
+    new PrintStream(ping.getOutput(), false, UTF_8).println(RoleHost.PING_LINE);
+    ping.awaitPeerClose().get();
+
+    assertThat(startInstance("database-2").readLine())
+        .asString(UTF_8)
+        .contains(ControlRequest.READY_LINE);
+    assertThat(readLog(HEALTHY)).doesNotContain("closed the instance");
+  }
+
+  @Test
   void errorHaltsTheHost() throws Exception {
     startInstance(THROWS_ERROR);
 

@@ -27,8 +27,8 @@ final class HostProcess {
   /** Limits the number of attempts that one crash affects. */
   static final int MAX_INSTANCE_COUNT = 32;
 
-  /** The host is killed if it has not ended an instance after this long. */
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
+  /** While an instance closes, the host is killed if it takes longer than this to answer a ping. */
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int KILLED_EXIT_CODE = 137;
   private static final int FAILED_EXIT_CODE = 1;
@@ -128,14 +128,32 @@ final class HostProcess {
       return;
     }
     instance.closeChannel();
+    scheduleCloseCheck(instance, CompletableFuture.allOf());
+  }
+
+  /** An instance that waits for a stalled disk must not cost the others their host. */
+  private void scheduleCloseCheck(Instance instance, CompletableFuture<Void> lastPing) {
     BlockingTasks.scheduleTask(
-        "killing a ledger host",
-        CLOSE_TIMEOUT,
+        "checking a ledger host",
+        PING_TIMEOUT,
         () -> {
-          if (instance.isAlive()) {
+          if (!instance.isAlive()) {
+            return;
+          }
+          if (lastPing.isDone()) {
+            scheduleCloseCheck(instance, sendPing());
+          } else {
             killHost();
           }
         });
+  }
+
+  private synchronized CompletableFuture<Void> sendPing() {
+    LineMultiplexer.Channel channel = multiplexer.openChannel(nextChannelId++);
+    try (PrintStream output = new PrintStream(channel.getOutput(), false, UTF_8)) {
+      output.println(RoleHost.PING_LINE);
+    }
+    return channel.awaitPeerClose();
   }
 
   private synchronized void killHost() {

@@ -122,26 +122,30 @@ public final class LedgerServer implements RoleHost.Instance {
     return CompletableFuture.supplyAsync(node::getState, loop).join();
   }
 
-  /** Throws if a thread of the node may still run. */
+  /**
+   * Waits for the disk without a timeout, because a stall must not halt the other nodes of a host.
+   * The node cannot vote meanwhile. Throws if its event loop may still run.
+   */
   @Override
   public void close() throws IOException {
     if (!loop.isShuttingDown()) {
       loop.submit(network::close).awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
     EventLoops.shutDownGroup(group);
-    awaitTermination(group);
+    awaitTermination(group, SHUTDOWN_TIMEOUT_SECONDS);
     for (ExecutorService executor : List.of(writer, reader)) {
       executor.shutdown();
-      awaitTermination(executor);
+      awaitTermination(executor, Long.MAX_VALUE);
     }
     file.close();
   }
 
-  private static void awaitTermination(ExecutorService executor) throws IOException {
+  private static void awaitTermination(ExecutorService executor, long timeoutSeconds)
+      throws IOException {
     try {
-      if (!executor.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (!executor.awaitTermination(timeoutSeconds, TimeUnit.SECONDS)) {
         throw new IOException(
-            "a thread of the ledger node did not end within " + SHUTDOWN_TIMEOUT_SECONDS + " s");
+            "a thread of the ledger node did not end within " + timeoutSeconds + " s");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
