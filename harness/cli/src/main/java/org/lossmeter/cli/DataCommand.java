@@ -5,21 +5,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.agent.AgentServer;
 import org.lossmeter.agent.attempt.OfflineAttempts;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
+import org.lossmeter.control.AttemptListing;
 import org.lossmeter.control.KeptData;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.RunOptions;
 import org.lossmeter.coordinator.campaign.OutputLock;
+import org.lossmeter.coordinator.campaign.PruneCheck;
+import org.lossmeter.coordinator.campaign.PruneCheck.Obstacle;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.FleetOptions;
 import org.lossmeter.coordinator.fleet.Replies;
@@ -75,7 +82,7 @@ final class DataCommand implements Callable<Integer> {
   @Option(
       names = "--prune-all",
       description =
-          "Also delete the agents' copies of their recordings and logs, which --resume needs.")
+          "Also delete the agents' copies of their recordings and logs, if those were collected.")
   boolean pruneAll;
 
   @Override
@@ -101,16 +108,22 @@ final class DataCommand implements Callable<Integer> {
     OfflineAttempts attempts = new OfflineAttempts(dataDirectory);
     if (!prune && !pruneAll) {
       OutputLock.requireUnlocked(directory);
-      return visitDirectory(attempts);
+      return visitDirectory(directory, attempts);
     }
     OutputLock lock = OutputLock.acquire(directory);
     try (lock) {
-      return visitDirectory(attempts);
+      return visitDirectory(directory, attempts);
     }
   }
 
-  private int visitDirectory(OfflineAttempts attempts) throws IOException {
-    List<KeptData> selected = attempts.listKeptData().stream().filter(this::isSelected).toList();
+  private int visitDirectory(Path outputDirectory, OfflineAttempts attempts) throws IOException {
+    List<KeptData> all = attempts.listKeptData();
+    Map<String, Obstacle> obstacles = new HashMap<>();
+    all.stream()
+        .filter(data -> pruneAll && PruneCheck.isUncollected(outputDirectory, data))
+        .forEach(data -> obstacles.put(data.attemptId(), Obstacle.UNCOLLECTED));
+    Set<String> skippedIds = reportSkippedAttempts(obstacles);
+    List<KeptData> selected = selectAttempts(all, skippedIds);
     for (KeptData data : selected) {
       if (pruneAll) {
         attempts.deleteAttempt(data.attemptId());
@@ -124,21 +137,55 @@ final class DataCommand implements Callable<Integer> {
 
   private int visitAgents(FleetOptions options) throws IOException {
     try (Fleet fleet = Fleet.open(options, Path.of(""), spec.commandLine().getErr()::println)) {
-      if (pruneAll) {
-        StoredAttempt.requireInactive(StoredAttempt.listAttempts(fleet).values().stream());
-      }
       Replies<List<KeptData>> replies =
-          fleet.callAgents(
-              fleet.listAgents(), TIMEOUT, (agent, client) -> visitAgent(client.getApi()));
+          pruneAll
+              ? pruneCollectedAttempts(fleet)
+              : callAgents(fleet, fleet.listAgents(), Set.of());
       StandardOutput.printText(formatListing(replies.values()));
       replies.requireAll("the data command");
       return ExitCode.OK;
     }
   }
 
-  private CompletableFuture<List<KeptData>> visitAgent(AgentApi api) {
+  /** Deletes nothing on an agent that fails to list its attempts. */
+  private Replies<List<KeptData>> pruneCollectedAttempts(Fleet fleet) throws IOException {
+    Replies<List<AttemptListing>> listings = StoredAttempt.fetchAllListings(fleet);
+    Collection<StoredAttempt> stored = StoredAttempt.mergeListings(listings.values()).values();
+    StoredAttempt.requireInactive(stored.stream());
+    Set<String> skippedIds =
+        reportSkippedAttempts(
+            PruneCheck.findObstacles(
+                fleet,
+                stored.stream().filter(attempt -> matchesId(attempt.plan().attemptId())).toList()));
+    Replies<List<KeptData>> replies = callAgents(fleet, listings.values().keySet(), skippedIds);
+    replies.failures().putAll(listings.failures());
+    return replies;
+  }
+
+  /** With {@code --attempt}, the operator declares an uncollected attempt lost. */
+  private Set<String> reportSkippedAttempts(Map<String, Obstacle> obstacles) {
+    Map<String, Obstacle> skipped = new TreeMap<>(obstacles);
+    skipped.values().removeIf(obstacle -> idPrefix != null && obstacle == Obstacle.UNCOLLECTED);
+    skipped.forEach(
+        (attemptId, obstacle) ->
+            System.err.println(
+                obstacle == Obstacle.UNCOLLECTED
+                    ? "Skipped attempt %s, which no coordinator has collected. Continue its campaign, or name the attempt in --attempt to discard it."
+                        .formatted(attemptId)
+                    : "Skipped attempt %s, which holds a finding that no coordinator has collected. Continue its campaign."
+                        .formatted(attemptId)));
+    return skipped.keySet();
+  }
+
+  private Replies<List<KeptData>> callAgents(
+      Fleet fleet, Collection<Endpoint> agents, Set<String> skippedIds) {
+    return fleet.callAgents(
+        agents, TIMEOUT, (agent, client) -> visitAgent(client.getApi(), skippedIds));
+  }
+
+  private CompletableFuture<List<KeptData>> visitAgent(AgentApi api, Set<String> skippedIds) {
     return api.listKeptData()
-        .thenApply(all -> all.stream().filter(this::isSelected).toList())
+        .thenApply(all -> selectAttempts(all, skippedIds))
         .thenCompose(
             selected ->
                 prune || pruneAll
@@ -146,9 +193,15 @@ final class DataCommand implements Callable<Integer> {
                     : CompletableFuture.completedFuture(selected));
   }
 
-  private boolean isSelected(KeptData data) {
-    return data.age().compareTo(minimumAge) >= 0
-        && (idPrefix == null || data.attemptId().startsWith(idPrefix));
+  private List<KeptData> selectAttempts(List<KeptData> all, Set<String> skippedIds) {
+    return all.stream()
+        .filter(data -> data.age().compareTo(minimumAge) >= 0 && matchesId(data.attemptId()))
+        .filter(data -> !skippedIds.contains(data.attemptId()))
+        .toList();
+  }
+
+  private boolean matchesId(String attemptId) {
+    return idPrefix == null || attemptId.startsWith(idPrefix);
   }
 
   private CompletableFuture<List<KeptData>> pruneAttempts(AgentApi api, List<KeptData> selected) {

@@ -182,8 +182,11 @@ public interface AgentApi {
    */
   CompletableFuture<Void> finishWorkers(String attemptId);
 
-  /** Returns whether a majority of the ledger reports, within 8 s, that it has never been lost. */
-  CompletableFuture<Boolean> probeLedgerMajority(String attemptId);
+  /**
+   * Returns whether a majority of the ledger reports, within 8 s, that it has never been lost. The
+   * nodes named in {@code excludedNodes} do not count.
+   */
+  CompletableFuture<Boolean> probeLedgerMajority(String attemptId, List<String> excludedNodes);
 
   /** Reads the clock with which this machine's processes stamp their events. */
   CompletableFuture<Uptime> readUptime();

@@ -2,6 +2,7 @@ package org.lossmeter.ledger;
 
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.lossmeter.ledger.client.ControllerSession;
 import org.lossmeter.ledger.client.MajorityProbe;
 import org.lossmeter.ledger.network.SocketNetwork;
@@ -47,13 +49,21 @@ public final class LedgerSession implements AutoCloseable {
   }
 
   /**
-   * Blocks for {@link #confirmMajority}'s evidence without a session, for up to {@code timeout}.
+   * Blocks for {@link #confirmMajority}'s evidence without a session, for up to {@code timeout}. It
+   * must come from other nodes than {@code excludedNodes}.
    */
-  public static boolean probeMajority(AttemptPlan plan, Dialer dialer, Duration timeout) {
+  public static boolean probeMajority(
+      AttemptPlan plan, Dialer dialer, List<String> excludedNodes, Duration timeout) {
     EventLoopGroup group = EventLoops.createGroup(1, "ledger-probe");
     try {
       SocketNetwork network = new SocketNetwork(plan, dialer, group.next());
-      MajorityProbe probe = new MajorityProbe(network.getMembership(), network);
+      MajorityProbe probe =
+          new MajorityProbe(
+              network.getMembership(),
+              network,
+              excludedNodes.stream()
+                  .map(name -> plan.getProcess(name).number() - 1)
+                  .collect(Collectors.toSet()));
       network.start(probe);
       return probe
           .awaitConfirmation()

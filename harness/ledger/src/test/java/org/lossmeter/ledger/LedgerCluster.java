@@ -50,20 +50,25 @@ final class LedgerCluster implements AutoCloseable {
 
   void startNodes(int... numbers) throws IOException {
     for (int number : numbers) {
-      ProcessConfiguration configuration =
-          new ProcessConfiguration(
-              plan,
-              Role.LEDGER.formatName(number),
-              incarnations.merge(number, 1, Integer::sum),
-              "127.0.0.1",
-              Files.createDirectories(getDataDirectory(number)).toString(),
-              Files.createDirectories(directory.resolve("runtime-" + number)).toString(),
-              null,
-              null);
-      ProcessContext context = new ProcessContext(configuration);
-      dialers.add(context.getDialer());
-      servers.put(number, LedgerNodeMain.startServer(context));
+      servers.put(number, LedgerNodeMain.startServer(createContext(number)));
     }
+  }
+
+  /** Describes the node's next incarnation. */
+  ProcessContext createContext(int number) throws IOException {
+    ProcessConfiguration configuration =
+        new ProcessConfiguration(
+            plan,
+            Role.LEDGER.formatName(number),
+            incarnations.merge(number, 1, Integer::sum),
+            "127.0.0.1",
+            Files.createDirectories(getDataDirectory(number)).toString(),
+            Files.createDirectories(directory.resolve("runtime-" + number)).toString(),
+            null,
+            null);
+    ProcessContext context = new ProcessContext(configuration);
+    dialers.add(context.getDialer());
+    return context;
   }
 
   /** Starts the node with an empty disk at a new address, and returns its process so far. */
@@ -112,11 +117,12 @@ final class LedgerCluster implements AutoCloseable {
     return new NumberedStream(plan, createDialer("worker-1"), writerGroup.next(), stream);
   }
 
-  /** Opens a session that supersedes all earlier ones. */
-  boolean probeMajority(Duration timeout) {
-    return LedgerSession.probeMajority(plan, createDialer("agent"), timeout);
+  boolean probeMajority(Duration timeout, String... excludedNodes) {
+    return LedgerSession.probeMajority(
+        plan, createDialer("agent"), List.of(excludedNodes), timeout);
   }
 
+  /** Opens a session that supersedes all earlier ones. */
   LedgerSession openSession() {
     LedgerSession session = LedgerSession.open(plan, createDialer("controller"), sessions.size());
     sessions.add(session);

@@ -16,8 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +29,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.ledger.network.LedgerServer;
 import org.lossmeter.ledger.protocol.Limits;
 import org.lossmeter.ledger.protocol.NodeState;
+import org.lossmeter.process.ProcessContext;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.SealedStream;
+import org.lossmeter.storage.FileStorage;
 
 /** Exercises the public API over real sockets and files. */
 class LedgerSocketTest {
@@ -189,6 +195,40 @@ class LedgerSocketTest {
     cluster.stopNodes(1, 2);
     cluster.startNodes(1, 2);
     assertThat(cluster.probeMajority(Duration.ofSeconds(1))).isFalse();
+  }
+
+  @Test
+  void probeCountsNoExcludedNode() throws IOException {
+    startCluster(3, 1, 2);
+    awaitResult(cluster.openSession().awaitReady());
+
+    assertThat(cluster.probeMajority(LedgerCluster.TIMEOUT, "ledger-3")).isTrue();
+    assertThat(cluster.probeMajority(Duration.ofSeconds(1), "ledger-2")).isFalse();
+  }
+
+  /** A close that fails would halt the node's host, and with it the nodes of other attempts. */
+  @Test
+  @Tag("extended")
+  void closeOutlastsAStalledDisk() throws Exception {
+    startCluster(3, 1, 2);
+    ProcessContext context = cluster.createContext(3);
+    StalledStorage storage =
+        new StalledStorage(
+            FileStorage.open(cluster.getDataDirectory(3), directory.resolve("runtime-3")));
+    LedgerServer server = new LedgerServer(context, storage.getStorage());
+    storage.stallSyncs();
+    cluster.openWriter("stream").appendEntries(100, 64);
+    awaitResult(storage.stalledSync);
+
+    CompletableFuture<Void> close = CompletableFuture.runAsync(() -> Uncheck.run(server::close));
+
+    try {
+      assertThatThrownBy(() -> close.get(11, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+    } finally {
+      storage.resumeSyncs();
+    }
+    awaitResult(close);
   }
 
   @Test

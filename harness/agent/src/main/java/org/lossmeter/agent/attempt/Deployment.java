@@ -232,8 +232,9 @@ public final class Deployment {
                 Map.Entry::getKey, entry -> entry.getValue().getFiles().measureData()));
   }
 
-  public boolean probeLedgerMajority() {
-    return LedgerSession.probeMajority(dialer.getPlan(), dialer, LEDGER_PROBE_TIMEOUT);
+  public boolean probeLedgerMajority(List<String> excludedNodes) {
+    return LedgerSession.probeMajority(
+        dialer.getPlan(), dialer, excludedNodes, LEDGER_PROBE_TIMEOUT);
   }
 
   public FaultApplier getFaults() {

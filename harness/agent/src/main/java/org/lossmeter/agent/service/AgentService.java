@@ -421,8 +421,9 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Boolean> probeLedgerMajority(String attemptId) {
-    return callAsync(() -> getDeployment(attemptId).probeLedgerMajority());
+  public CompletableFuture<Boolean> probeLedgerMajority(
+      String attemptId, List<String> excludedNodes) {
+    return callAsync(() -> getDeployment(attemptId).probeLedgerMajority(excludedNodes));
   }
 
   @Override
@@ -524,8 +525,20 @@ public final class AgentService implements AgentApi {
             .filter(manifest -> !manifest.open() && !manifest.collectedAttemptIds().isEmpty())
             .sorted(Comparator.comparingLong(CampaignManifest::generation).reversed())
             .skip(RETAINED_CAMPAIGN_COUNT)
-            .flatMap(manifest -> manifest.collectedAttemptIds().stream())
-            .filter(attemptId -> attempts.findAttempt(attemptId).isPresent())
+            .flatMap(
+                manifest ->
+                    manifest.collectedAttemptIds().stream()
+                        .filter(
+                            attemptId ->
+                                attempts
+                                    .findAttempt(attemptId)
+                                    .filter(
+                                        attempt ->
+                                            EvictionCheck.mayEvict(
+                                                manifest,
+                                                attempt.getListing(),
+                                                attempt::listRounds))
+                                    .isPresent()))
             .toList();
     for (String attemptId : evictedIds) {
       attempts.deleteAttempt(attemptId);

@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,6 +18,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.EventTransfer;
+import org.lossmeter.coordinator.fleet.FailedCallException;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.placement.Placement;
@@ -45,6 +45,7 @@ public final class AttemptAgents {
   private final String attemptId;
   private final Set<Endpoint> agents;
   private final Set<Endpoint> retiredAgents = new HashSet<>();
+  private final Set<Endpoint> triedSpares = new HashSet<>();
 
   public AttemptAgents(Fleet fleet, String attemptId, Collection<Endpoint> agents) {
     this.fleet = fleet;
@@ -86,18 +87,42 @@ public final class AttemptAgents {
     return replies;
   }
 
-  /** Adds {@code agent} to a running attempt, and returns the address for {@code process}. */
-  Optional<Endpoint> addAgent(Endpoint agent, TrialSettings settings, String process) {
-    // An agent whose reply is late has the attempt nevertheless.
-    agents.add(agent);
+  /**
+   * Prepares the running attempt on the spare {@code agent}, and returns the address for {@code
+   * process}. Until {@link #addAgent}, no poll reaches that agent, so it drops the attempt by
+   * itself.
+   */
+  Endpoint prepareSpare(Endpoint agent, TrialSettings settings, String process)
+      throws FailedCallException {
+    if (!triedSpares.add(agent)) {
+      deleteUnstartedAttempt(agent);
+    }
     List<String> portNodes =
         List.of(Objects.requireNonNull(settings.indexProcesses().get(process)).node());
-    Replies<List<Endpoint>> replies =
-        callApi(
+    return callApi(
             List.of(agent),
             JOIN_TIMEOUT,
-            api -> api.prepareAttempt(fleet.getGeneration(), attemptId, settings, portNodes));
-    return recordErrors(replies).values().values().stream().flatMap(List::stream).findFirst();
+            api -> api.prepareAttempt(fleet.getGeneration(), attemptId, settings, portNodes))
+        .requireValue(agent, "Preparing a ledger node")
+        .get(0);
+  }
+
+  /** An agent whose reply was late has the attempt nevertheless, and would refuse it again. */
+  private void deleteUnstartedAttempt(Endpoint agent) throws FailedCallException {
+    if (callApi(List.of(agent), JOIN_TIMEOUT, AgentApi::listAttempts)
+        .requireValue(agent, "Listing the attempts")
+        .stream()
+        .anyMatch(listing -> listing.attemptId().equals(attemptId) && listing.plan() == null)) {
+      callApi(
+              List.of(agent),
+              JOIN_TIMEOUT,
+              api -> api.deleteAttempt(fleet.getGeneration(), attemptId))
+          .requireSuccess("Deleting the unstarted attempt");
+    }
+  }
+
+  void addAgent(Endpoint agent) {
+    agents.add(agent);
   }
 
   /**
@@ -126,20 +151,29 @@ public final class AttemptAgents {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
   }
 
-  /** Returns the result of {@link AgentApi#listSegments}; empty if the call failed. */
-  List<SegmentId> listSegments(Endpoint agent) {
-    return callApi(List.of(agent), STATUS_TIMEOUT, api -> api.listSegments(attemptId))
-        .values()
-        .getOrDefault(agent, List.of());
+  boolean isLost(Endpoint agent) {
+    return fleet.isLost(agent);
   }
 
-  /** Downloads a segment to {@code file}, and returns whether that succeeded. */
-  boolean fetchSegment(Endpoint source, SegmentId id, Path file, Duration timeout) {
-    return fleet
+  boolean hasAttempt(Endpoint agent) throws FailedCallException {
+    return callApi(List.of(agent), OPERATION_TIMEOUT, AgentApi::listAttempts)
+        .requireValue(agent, "Listing the attempts")
+        .stream()
+        .anyMatch(listing -> listing.attemptId().equals(attemptId));
+  }
+
+  List<SegmentId> listSegments(Endpoint agent) throws FailedCallException {
+    return callApi(List.of(agent), STATUS_TIMEOUT, api -> api.listSegments(attemptId))
+        .requireValue(agent, "Listing the segments");
+  }
+
+  /** Downloads a segment to {@code file}. */
+  void fetchSegment(Endpoint source, SegmentId id, Path file, Duration timeout)
+      throws FailedCallException {
+    fleet
         .callAgents(
             List.of(source), timeout, (agent, client) -> client.fetchSegment(attemptId, id, file))
-        .failures()
-        .isEmpty();
+        .requireSuccess("Fetching " + id.formatFileName());
   }
 
   /** Returns the result of {@link AgentApi#awaitChange}, or null if the call failed. */
@@ -159,8 +193,9 @@ public final class AttemptAgents {
   }
 
   /** Returns whether one of {@code recipients} confirms {@link AgentApi#probeLedgerMajority}. */
-  boolean probeLedgerMajority(Collection<Endpoint> recipients) {
-    return callApi(recipients, JOIN_TIMEOUT, api -> api.probeLedgerMajority(attemptId))
+  boolean probeLedgerMajority(Collection<Endpoint> recipients, List<String> excludedNodes) {
+    return callApi(
+            recipients, JOIN_TIMEOUT, api -> api.probeLedgerMajority(attemptId, excludedNodes))
         .values()
         .containsValue(true);
   }
@@ -181,13 +216,8 @@ public final class AttemptAgents {
     return callApi(agents, OPERATION_TIMEOUT, api -> api.getDiskUsage(attemptId)).values();
   }
 
-  List<Event> readEvents() {
-    return runOperation(agents, api -> new EventTransfer(api, attemptId).readEvents())
-        .values()
-        .values()
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+  Replies<List<Event>> readEvents() {
+    return runOperation(agents, api -> new EventTransfer(api, attemptId).readEvents());
   }
 
   Replies<Void> fetchRecording(Endpoint source, Path directory) {

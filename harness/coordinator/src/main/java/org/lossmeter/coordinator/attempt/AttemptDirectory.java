@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.lossmeter.common.DurableFiles;
@@ -103,13 +104,29 @@ public record AttemptDirectory(Path path) {
         : countSegments();
   }
 
-  /** Durably records that the attempt may have run on where no coordinator could see it. */
+  /** Durably records that an agent may hold evidence that no coordinator has collected. */
   public void markUnobserved() throws IOException {
-    DurableFiles.replace(Files.createDirectories(path).resolve(UNOBSERVED_FILE_NAME), new byte[0]);
+    markUnobserved(CollectionState.NONE);
+  }
+
+  /** Also records what the agents have delivered so far. */
+  public void markUnobserved(CollectionState state) throws IOException {
+    JsonFiles.writeDurably(Files.createDirectories(path).resolve(UNOBSERVED_FILE_NAME), state);
+  }
+
+  public CollectionState readCollectionState() throws IOException {
+    if (!isUnobserved()) {
+      return CollectionState.COMPLETE;
+    }
+    Path file = path.resolve(UNOBSERVED_FILE_NAME);
+    // The mark of 0.4.0 is empty.
+    return Files.size(file) == 0
+        ? CollectionState.NONE
+        : JsonFiles.readIfExists(file, CollectionState.class).orElseThrow();
   }
 
   public boolean isUnobserved() {
-    return Files.exists(path.resolve(UNOBSERVED_FILE_NAME));
+    return !Files.notExists(path.resolve(UNOBSERVED_FILE_NAME));
   }
 
   public void markObserved() throws IOException {
@@ -124,37 +141,47 @@ public record AttemptDirectory(Path path) {
   /**
    * Durably stores why the attempt ends, and returns the reason that applies. An earlier one stays,
    * unless it has a cause that exempts it and {@code invalidity} has none. {@link
-   * InvalidityRules#COORDINATOR_EXIT} only stands for an unknown reason, and is not stored.
-   */
-  Invalidity recordAbort(Invalidity invalidity) throws IOException {
-    Invalidity applicable =
-        readAbort()
-            .filter(earlier -> earlier.cause() == null || invalidity.cause() != null)
-            .orElse(invalidity);
-    if (!applicable.equals(InvalidityRules.COORDINATOR_EXIT)) {
-      JsonFiles.writeDurably(path.resolve(ABORT_FILE_NAME), applicable);
-    }
-    return applicable;
-  }
-
-  /**
-   * Durably adds the number of stored rounds to {@code reason}, the applicable one, if they can
-   * keep their verdicts. The continuation runs all others, so no later segment may add a round.
+   * InvalidityRules#COORDINATOR_EXIT} only stands for an unknown reason, and is not stored. A
+   * reason that lets rounds keep their verdicts is never stored without its limit on them.
    *
    * @param reportedRound the controller's latest known round, or 0. Only the start of a round shows
    *     that the restore before it has reported all its findings
    */
-  Invalidity recordCollectedRounds(Invalidity reason, int reportedRound) throws IOException {
+  Invalidity recordAbort(Invalidity invalidity, int reportedRound) throws IOException {
+    return replaceAbort(selectAbort(invalidity), reportedRound);
+  }
+
+  /** Returns the reason that {@link #recordAbort} applies, without adding a limit. */
+  Invalidity selectAbort(Invalidity invalidity) throws IOException {
+    return readAbort()
+        .filter(earlier -> earlier.cause() == null || invalidity.cause() != null)
+        .orElse(invalidity);
+  }
+
+  /**
+   * Like {@link #recordAbort}, for the result of {@link #selectAbort}. Unless that has a limit, the
+   * new one includes the rounds that have arrived since the last call.
+   */
+  Invalidity replaceAbort(Invalidity selected, int reportedRound) throws IOException {
+    Invalidity reason = limitKeptRounds(selected, reportedRound);
+    if (!reason.equals(InvalidityRules.COORDINATOR_EXIT)) {
+      JsonFiles.writeDurably(path.resolve(ABORT_FILE_NAME), reason);
+    }
+    return reason;
+  }
+
+  /** The continuation runs all rounds that are not stored, so no later segment may add one. */
+  private Invalidity limitKeptRounds(Invalidity reason, int reportedRound) throws IOException {
     if (!reason.majorityConfirmed() || reason.collectedRounds() != null) {
       return reason;
     }
     int closedCount = new SegmentStore(path).getIndex().countClosedRounds();
     Invalidity counted = reason.withCollectedRounds(closedCount);
-    if (closedCount > 0 && reportedRound <= closedCount) {
-      counted = counted.withUnrestoredRound(closedCount);
-    }
-    JsonFiles.writeDurably(path.resolve(ABORT_FILE_NAME), counted);
-    return counted;
+    return closedCount > 0 && reportedRound <= closedCount
+        ? counted.withUnrestoredRound(
+            Math.min(
+                closedCount, Objects.requireNonNullElse(reason.unrestoredRound(), closedCount)))
+        : counted;
   }
 
   /** Deletes the reason for an abort, which a committed recording supersedes. */

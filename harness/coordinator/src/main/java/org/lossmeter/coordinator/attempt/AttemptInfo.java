@@ -18,7 +18,6 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Lists;
 import org.lossmeter.common.fact.ProcessKind;
-import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.settings.AttemptPlan;
@@ -58,13 +57,8 @@ public record AttemptInfo(
     return 2 * Lists.countMatches(ledgerAgents, addresses::contains) > ledgerAgents.size();
   }
 
-  /** Returns whether {@code statuses} prove that the attempt can no longer commit a recording. */
-  boolean hasStoppedLedgerMajority(Map<Endpoint, AttemptStatus> statuses) {
-    return hasLedgerMajorityIn(
-        statuses.entrySet().stream()
-            .filter(entry -> !entry.getValue().active())
-            .map(Map.Entry::getKey)
-            .toList());
+  public List<Endpoint> listAgents() {
+    return placement.values().stream().distinct().sorted().map(Endpoint::parse).toList();
   }
 
   public Map<String, String> selectLedgerPlacement() {

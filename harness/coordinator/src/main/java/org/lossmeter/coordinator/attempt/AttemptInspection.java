@@ -19,22 +19,27 @@ public final class AttemptInspection {
 
   /**
    * Returns the summary of its recording, or else of its segments; empty if no agent delivers the
-   * recording.
+   * recording, or if a segment may be missing.
    */
   public static Optional<AttemptSummary> fetchSummary(Fleet fleet, StoredAttempt stored)
       throws IOException {
     AttemptAgents agents = new AttemptAgents(fleet, stored.plan().attemptId(), stored.agents());
-    Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
+
     Path directory = Files.createTempDirectory("lossmeter-attempt");
     try {
       AttemptDirectory files = new AttemptDirectory(directory);
       if (stored.committedDigest() == null) {
-        new SegmentCopier(directory, agents).collectSegments(statuses);
+        CollectionState state =
+            new CopyCollector(agents, new SegmentCopier(directory, agents))
+                .collectSegments(CollectionState.NONE);
+        if (!state.failures().isEmpty() || stored.agents().stream().anyMatch(agents::isLost)) {
+          return Optional.empty();
+        }
         return Optional.of(
             AttemptReader.summarizeUnrecorded(
                 directory, directory, files.analyzeFindings(AttemptInfo.of(stored.plan()))));
       }
-      for (Map.Entry<Endpoint, AttemptStatus> status : statuses.entrySet()) {
+      for (Map.Entry<Endpoint, AttemptStatus> status : agents.pollStatuses().values().entrySet()) {
         Path download = files.createStagingPath();
         if (status.getValue().committedDigest() != null
             && agents.fetchRecording(status.getKey(), download).failures().isEmpty()) {

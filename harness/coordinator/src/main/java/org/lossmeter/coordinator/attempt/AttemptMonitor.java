@@ -40,6 +40,7 @@ final class AttemptMonitor {
   private final LedgerReplacer ledgerReplacer;
   private long changeCount;
   private boolean stopRequested;
+  private boolean checkerFailed;
 
   /**
    * Whether an agent denied having the attempt in the last poll, and all others did or are lost.
@@ -100,7 +101,7 @@ final class AttemptMonitor {
       superviseController(poll, elapsed);
       superviseLedger(poll, elapsed);
       distributePlan(poll);
-      if (context.cancellation().isCancelled() && !requestStop(poll)) {
+      if (context.cancellation().isCancelled() && !requestStop()) {
         return confirmMajority(
             poll, InvalidityRules.describeInterruption(context.cancellation().getCause()));
       }
@@ -109,7 +110,11 @@ final class AttemptMonitor {
   }
 
   private Invalidity confirmMajority(AttemptPoll poll, Invalidity end) {
-    return poll.confirmMajority(end, () -> agents.probeLedgerMajority(poll.listActiveAgents()));
+    return poll.confirmMajority(
+        end,
+        () ->
+            state.hasFaultBegun()
+                && agents.probeLedgerMajority(poll.listActiveAgents(), List.of()));
   }
 
   /** Keeps the processes alive and {@code processes.json} current until the run is cancelled. */
@@ -123,7 +128,8 @@ final class AttemptMonitor {
     Replies<AttemptStatus> replies = agents.pollStatuses();
     context.fleet().requireControl();
 
-    state.segments.followSegments(replies.values());
+    state.segments.copyNewSegments(replies.values());
+    judgeSegments();
     state.recordStatuses(replies.values(), getControllerAgent());
     unknownToAgents =
         replies.values().isEmpty()
@@ -154,6 +160,22 @@ final class AttemptMonitor {
     return new AttemptPoll(supervisor.getPlan(), state.getPhase(), replies.values(), lostAgents);
   }
 
+  /** The result is computed from the recording, so the attempt needs no running findings. */
+  private void judgeSegments() throws IOException {
+    if (!checkerFailed) {
+      try {
+        state.segments.judgeSegments();
+      } catch (RuntimeException e) {
+        checkerFailed = true;
+        context
+            .log()
+            .accept(
+                "Warning: findings appear only at the attempt's end, because judging its segments failed: "
+                    + e);
+      }
+    }
+  }
+
   AttemptPlan getPlan() {
     return supervisor.getPlan();
   }
@@ -177,11 +199,11 @@ final class AttemptMonitor {
   }
 
   /** Returns whether the attempt has a round to finish, and may use more time for it. */
-  private boolean requestStop(AttemptPoll poll) {
+  private boolean requestStop() {
     Duration gracePeriod = context.cancellation().getRemainingGracePeriod();
     if (gracePeriod.isNegative()
         || state.getAwaitedExternalStep() != null
-        || !(stopRequested || poll.hasFaultBegun())) {
+        || !state.hasFaultBegun()) {
       return false;
     }
     if (!stopRequested) {

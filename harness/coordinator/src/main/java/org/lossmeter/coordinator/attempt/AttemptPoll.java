@@ -79,7 +79,7 @@ public record AttemptPoll(
    * Nodes also run after a gap, so {@code probe} must ask them.
    */
   public Invalidity confirmMajority(Invalidity end, BooleanSupplier probe) {
-    return end.cause() != null && hasFaultBegun() && hasLedgerMajority() && probe.getAsBoolean()
+    return end.cause() != null && hasLedgerMajority() && probe.getAsBoolean()
         ? end.withMajorityConfirmed(true)
         : end;
   }

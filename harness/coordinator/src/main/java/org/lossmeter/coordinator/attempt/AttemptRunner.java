@@ -25,6 +25,7 @@ import org.lossmeter.coordinator.fleet.Replies;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.process.Certificates;
+import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RoundFindings;
@@ -69,7 +70,9 @@ public final class AttemptRunner {
   private Map<Endpoint, Map<String, Long>> diskUsage = Map.of();
   private @Nullable Invalidity publishedAbort;
   private boolean recordingUnfetched;
-  private boolean adopted;
+
+  /** Whether a silent agent may have a plan, with another controller, that this runner lacks. */
+  private boolean planMayBeStale;
 
   public AttemptRunner(
       AttemptContext context, Path directory, AttemptInfo info, Placement placement) {
@@ -116,7 +119,11 @@ public final class AttemptRunner {
   /** Like {@link #runAttempt}, for an attempt that is already running or has ended. */
   public TrialResult adoptAttempt(StoredAttempt stored) throws IOException, InterruptedException {
     info.writeTo(directory);
-    adopted = true;
+    planMayBeStale = !stored.agents().containsAll(stored.plan().getAgents());
+    if (files.isUnobserved()) {
+      // The controller may move, so what an earlier collection knew no longer holds.
+      files.markUnobserved();
+    }
     return followAttempt(
         stored.plan(),
         Objects.requireNonNullElse(stored.abort(), InvalidityRules.COORDINATOR_EXIT),
@@ -159,10 +166,19 @@ public final class AttemptRunner {
     }
   }
 
-  /** Deletes the agents' copies of the logs and the recording, unless fetching it failed. */
+  /** Deletes the agents' copies of the logs and the recording, unless evidence may be missing. */
   public void deleteAgentFiles() {
-    if (!recordingUnfetched) {
+    if (!recordingUnfetched && !files.isUnobserved()) {
       agents.deleteAttempt();
+    }
+  }
+
+  /** Ends the processes after an exception. A later coordinator adopts the attempt. */
+  public void abandonAttempt() {
+    context.fleet().holdAgents(info.attemptId(), agents.getAgents());
+    logFailures(agents.stopAttempt(/* keepData= */ true), "Teardown");
+    if (monitor != null) {
+      monitor.releaseMachines();
     }
   }
 
@@ -242,21 +258,17 @@ public final class AttemptRunner {
             agents.listClusterNodes(settings).requireAll("set-up").values().iterator().next());
   }
 
-  /** Requires a stopped attempt on every agent on which a controller may have run. */
-  private boolean isStopped(Map<Endpoint, AttemptStatus> statuses, boolean beforeFault) {
-    boolean controllerMayHaveMoved = adopted || (monitor != null && monitor.hasControllerMoved());
-
-    return placement.listAgents(role -> controllerMayHaveMoved || role == Role.CONTROLLER).stream()
-        .map(statuses::get)
-        .allMatch(
-            status -> status != null && !status.active() && !(beforeFault && status.faultBegan()));
+  private boolean mayHaveMovedController() {
+    return planMayBeStale || (monitor != null && monitor.hasControllerMoved());
   }
 
-  /** An attempt can find and commit a loss while it has a controller and a ledger majority. */
-  private boolean mayHaveRunUnobserved(Map<Endpoint, AttemptStatus> statuses) {
-    return !context.fleet().isLocal()
-        && !isStopped(statuses, /* beforeFault= */ false)
-        && !info.hasStoppedLedgerMajority(statuses);
+  /** Requires a stopped attempt on every agent on which a controller may have run. */
+  private boolean isStoppedBeforeFault(Map<Endpoint, AttemptStatus> statuses) {
+    return placement
+        .listAgents(role -> mayHaveMovedController() || role == Role.CONTROLLER)
+        .stream()
+        .map(statuses::get)
+        .allMatch(status -> status != null && !status.active() && !status.faultBegan());
   }
 
   private void writeSecret(String fileName, String content) throws IOException {
@@ -286,14 +298,15 @@ public final class AttemptRunner {
   private TrialResult collectResult(Invalidity invalidity)
       throws IOException, InterruptedException {
     diskUsage = agents.measureDiskUsage();
-    List<Event> events = List.of();
+    CopyCollector collector = new CopyCollector(agents, state.segments);
+    Invalidity selected = files.selectAbort(invalidity);
     if (state.getPhase() != Phase.DONE) {
-      recordAbort(invalidity);
-      events = agents.readEvents();
+      recordAbort(selected);
+      collector.collectEvents();
       // A stopped attempt accepts no commit, so the search for a recording below is final.
       agents.stopAttempt(/* keepData= */ true);
     } else {
-      placement.processesByAgent().keySet().forEach(context.fleet()::recordSuccess);
+      info.listAgents().forEach(context.fleet()::recordSuccess);
     }
     while (!COLLECTION_PERMITS.tryAcquire(CONTACT_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
       agents.pollStatuses();
@@ -305,21 +318,11 @@ public final class AttemptRunner {
         if (context.cancellation().isCancelled()) {
           recordInterruptionBeforeFault();
         }
-      } else if (!files.hasCommittedRecording()) {
-        Invalidity reason = recordAbort(invalidity);
-        Map<Endpoint, AttemptStatus> statuses = agents.pollStatuses().values();
-        // A recording that could not be fetched may hold a loss from before the fault.
-        boolean beforeFault =
-            state.getPhase() != Phase.DONE
-                && !recordingUnfetched
-                && isStopped(statuses, /* beforeFault= */ true);
-        state.segments.collectSegments(statuses);
-        reason = recordAbort(files.recordCollectedRounds(reason, state.getRound()));
-        if (!reason.beforeFault() && mayHaveRunUnobserved(statuses)) {
-          files.markUnobserved();
-        }
-        info.writeInvalidRecording(
-            directory, beforeFault ? reason.markBeforeFault() : reason, events);
+        files.markObserved();
+      } else if (files.hasCommittedRecording()) {
+        files.markObserved();
+      } else {
+        writeInvalidRecording(selected, collector);
       }
       logFailures(agents.fetchLogs(directory.resolve(TrialFiles.LOGS)), "Fetching logs");
       Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
@@ -331,6 +334,55 @@ public final class AttemptRunner {
       return result;
     } finally {
       COLLECTION_PERMITS.release();
+    }
+  }
+
+  /** The attempt keeps its mark, and so its trial stays pending, if evidence may be missing. */
+  private void writeInvalidRecording(Invalidity selected, CopyCollector collector)
+      throws IOException {
+    recordAbort(selected);
+    CollectionState collected =
+        collector.collectSegments(
+            CollectionState.createInitial(
+                mayHaveMovedController()
+                    ? null
+                    : placement.listAgents(role -> role == Role.CONTROLLER).get(0)));
+    Map<Endpoint, AttemptStatus> statuses = collector.getStatuses();
+    // A recording that could not be fetched may hold a loss from before the fault.
+    boolean beforeFault =
+        state.getPhase() != Phase.DONE
+            && !recordingUnfetched
+            && statuses.values().stream().allMatch(status -> status.committedDigest() == null)
+            && isStoppedBeforeFault(statuses);
+    Invalidity reason = recordAbort(selected);
+    boolean complete = reason.beforeFault() || collected.isComplete(info);
+    if (!complete) {
+      files.markUnobserved(collected);
+      context.fleet().holdAgents(info.attemptId(), collected.listMissingAgents(agents.getAgents()));
+      collected
+          .failures()
+          .forEach(
+              failure ->
+                  context.log().accept("Warning: the result may lack a finding. " + failure));
+    }
+    info.writeInvalidRecording(
+        directory,
+        beforeFault ? reason.markBeforeFault() : reason,
+        addRecordedEvents(collector.getEvents()));
+    if (complete) {
+      files.markObserved();
+    }
+  }
+
+  /** An agent that delivered its events to an earlier collection may be silent now. */
+  private List<Event> addRecordedEvents(List<Event> fetched) throws IOException {
+    Path recordingDirectory = directory.resolve(TrialFiles.RECORDING);
+    try {
+      return Files.exists(recordingDirectory)
+          ? LateFindings.mergeEvents(fetched, RecordingReader.read(recordingDirectory).events())
+          : fetched;
+    } catch (DamagedRecordingException damaged) {
+      return fetched;
     }
   }
 
@@ -349,11 +401,11 @@ public final class AttemptRunner {
 
   /**
    * Makes the reason durable here and on the agents, so that no later coordinator takes the attempt
-   * for merely interrupted. Returns the reason that applies.
+   * for merely interrupted. Returns it with its current limit on the kept rounds.
    */
-  private Invalidity recordAbort(Invalidity invalidity) throws IOException {
+  private Invalidity recordAbort(Invalidity selected) throws IOException {
     context.fleet().requireControl();
-    Invalidity reason = files.recordAbort(invalidity);
+    Invalidity reason = files.replaceAbort(selected, state.getRound());
     if (!reason.equals(InvalidityRules.COORDINATOR_EXIT) && !reason.equals(publishedAbort)) {
       agents.publishAbort(reason);
       publishedAbort = reason;

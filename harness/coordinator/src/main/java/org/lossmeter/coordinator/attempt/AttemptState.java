@@ -1,6 +1,5 @@
 package org.lossmeter.coordinator.attempt;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptProgress;
@@ -29,6 +27,7 @@ final class AttemptState {
   private @Nullable ProcessList writtenProcesses;
   private @Nullable Long loadStartMillis;
   private @Nullable Long loadEndMillis;
+  private boolean faultBegun;
   private long agentCpuNanos;
   private long agentLoadCpuNanos;
 
@@ -37,8 +36,7 @@ final class AttemptState {
     this.segments = new SegmentCopier(directory, agents);
   }
 
-  void recordStatuses(Map<Endpoint, AttemptStatus> replies, Endpoint controllerAgent)
-      throws IOException {
+  void recordStatuses(Map<Endpoint, AttemptStatus> replies, Endpoint controllerAgent) {
 
     Phase previousPhase = getPhase();
     replies.forEach(
@@ -46,6 +44,7 @@ final class AttemptState {
           AttemptStatus previous = statuses.put(agent, status);
           long cpuNanos =
               previous == null ? 0 : Math.max(0, status.agentCpuNanos() - previous.agentCpuNanos());
+          faultBegun |= status.faultBegan() || status.segmentCount() > 0;
           agentCpuNanos += cpuNanos;
           agentLoadCpuNanos += previousPhase == Phase.LOAD ? cpuNanos : 0;
           if (agent.equals(controllerAgent) && status.progress() != null) {
@@ -58,12 +57,16 @@ final class AttemptState {
     }
     ProcessList processes =
         ProcessList.of(ProgressText.formatPhase(getPhase()), getAwaitedExternalStep(), statuses);
-    if (!processes.equals(writtenProcesses)) {
-      // No fsync: it would delay the phase on a busy disk, and PIDs mean nothing after a reboot.
-      DurableFiles.replaceWithoutSync(
-          directory.resolve(ProcessList.FILE_NAME), Json.toIndentedBytes(processes));
+    if (!processes.equals(writtenProcesses)
+        && AdvisoryFiles.tryReplace(
+            directory.resolve(ProcessList.FILE_NAME), Json.toIndentedBytes(processes))) {
       writtenProcesses = processes;
     }
+  }
+
+  /** A poll that lacks the controller's agent does not show that the fault has yet to begin. */
+  boolean hasFaultBegun() {
+    return faultBegun;
   }
 
   /**

@@ -49,8 +49,13 @@ public final class DataRetention {
     boolean ackMissing =
         result.verdict() == Verdict.LOSS
             || (result.counts() != null && result.counts().acknowledgedLogOnly() > 0)
-            || (result.roundLoss() != null && result.roundLoss().lower() > 0);
-    if (!(keepAll || (ackMissing && !lossExpected) || result.reasons().contains(Reason.ANOMALY))) {
+            || (result.roundLoss() != null && result.roundLoss().lower() > 0)
+            || result.roundFindings().stream().anyMatch(round -> round.acknowledgedLogOnly() > 0);
+    boolean anomaly =
+        result.reasons().contains(Reason.ANOMALY)
+            || result.roundFindings().stream()
+                .anyMatch(round -> round.reasons().contains(Reason.ANOMALY));
+    if (!(keepAll || (ackMissing && !lossExpected) || anomaly)) {
       return Set.of();
     }
     Set<String> kept = new TreeSet<>();

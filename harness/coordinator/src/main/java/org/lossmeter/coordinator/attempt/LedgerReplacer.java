@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.coordinator.fleet.FailedCallException;
 import org.lossmeter.coordinator.fleet.Replacement;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -42,7 +43,7 @@ final class LedgerReplacer {
         || !limit.tryBeginCatchUp(plan.attemptId(), findSourceAgents(plan, lost), elapsed)) {
       return Optional.empty();
     }
-    Optional<ProcessPlan> replaced = replaceNode(plan, lost);
+    Optional<ProcessPlan> replaced = replaceNode(poll, lost);
     if (replaced.isEmpty()) {
       limit.endCatchUp(plan.attemptId());
     }
@@ -56,7 +57,8 @@ final class LedgerReplacer {
         .collect(Collectors.toSet());
   }
 
-  private Optional<ProcessPlan> replaceNode(AttemptPlan plan, ProcessPlan lost) throws IOException {
+  private Optional<ProcessPlan> replaceNode(AttemptPoll poll, ProcessPlan lost) throws IOException {
+    AttemptPlan plan = supervisor.getPlan();
     Set<Endpoint> usedAgents = new HashSet<>(agents.getAgents());
     plan.formerLedgerNodes().forEach(node -> usedAgents.add(node.agent()));
     Replacement replacement =
@@ -74,12 +76,14 @@ final class LedgerReplacer {
       }
       return Optional.empty();
     }
-    Endpoint address =
-        agents.addAgent(replacement.agent(), plan.settings(), lost.name()).orElse(null);
-    if (address == null) {
+    Endpoint address = prepareSpare(replacement.agent(), plan, lost).orElse(null);
+    // A running node may still be recovering. It and the replacement would wait for each other.
+    if (address == null
+        || !agents.probeLedgerMajority(poll.listActiveAgents(), List.of(lost.name()))) {
       replacement.release().run();
       return Optional.empty();
     }
+    agents.addAgent(replacement.agent());
     releases.add(replacement.release());
     supervisor.replaceLedgerNode(lost.name(), replacement.agent(), address);
     // A later coordinator looks for the recording on a majority of these machines.
@@ -90,6 +94,17 @@ final class LedgerReplacer {
             "Replacing %s on %s with a new node on %s."
                 .formatted(lost.name(), lost.agent(), replacement.agent()));
     return Optional.of(lost);
+  }
+
+  /** After a failure, other spares come first, and this one is tried again after its backoff. */
+  private Optional<Endpoint> prepareSpare(Endpoint agent, AttemptPlan plan, ProcessPlan lost) {
+    try {
+      return Optional.of(agents.prepareSpare(agent, plan.settings(), lost.name()));
+    } catch (FailedCallException e) {
+      context.fleet().recordFailure(agent);
+      context.log().accept("Warning: " + e.getMessage());
+      return Optional.empty();
+    }
   }
 
   void releaseMachines() {

@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
-import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.SegmentStore;
+import org.lossmeter.coordinator.fleet.FailedCallException;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
@@ -43,6 +43,7 @@ final class SegmentCopier {
 
   private static final Duration BACKLOG_TIME_SLICE = Duration.ofSeconds(3);
   private static final int MAX_UNTHROTTLED_ROUNDS = 2;
+  private static final int COLLECTION_PASS_COUNT = 2;
 
   private final Semaphore backlogPermits;
   private final Path directory;
@@ -68,14 +69,33 @@ final class SegmentCopier {
     this.agents = agents;
   }
 
-  /** Copies what a running attempt has added, and updates the findings. */
-  void followSegments(Map<Endpoint, AttemptStatus> statuses) throws IOException {
-    copyNewSegments(statuses, POLL_TIMEOUT);
-    judgeSegments();
+  /** Copies what a running attempt has added. The next poll repeats a transfer that fails. */
+  void copyNewSegments(Map<Endpoint, AttemptStatus> statuses) throws IOException {
+    for (Map.Entry<Endpoint, AttemptStatus> status : statuses.entrySet()) {
+      Endpoint agent = status.getKey();
+      if (!copiesDeleted
+          && copiedCounts.getOrDefault(agent, 0) < status.getValue().segmentCount()) {
+        try {
+          List<SegmentId> ids = agents.listSegments(agent);
+          for (SegmentId id : ids) {
+            // A sealed segment can be too large for a poll, so it gets only one try.
+            if (id.kind() != SegmentId.Kind.SEALED) {
+              copySegment(agent, id, POLL_TIMEOUT);
+            }
+          }
+          copiedCounts.put(agent, ids.size());
+          for (SegmentId id : ids) {
+            copySegment(agent, id, POLL_TIMEOUT);
+          }
+        } catch (FailedCallException e) {
+          // Only collectSegments concludes that nothing is missing.
+        }
+      }
+    }
   }
 
-  /** Keeps the earlier findings until the checker has caught up with all segments. */
-  private void judgeSegments() throws IOException {
+  /** Updates the findings, but keeps the earlier ones until the checker has caught up. */
+  void judgeSegments() throws IOException {
     SegmentIndex index = openStore().getIndex();
     if (copiesDeleted || index.countIds() <= findings.segmentCount()) {
       return;
@@ -98,19 +118,43 @@ final class SegmentCopier {
     }
   }
 
-  private void writeFindings(List<RoundFindings> rounds) throws IOException {
+  private void writeFindings(List<RoundFindings> rounds) {
     for (RoundFindings round : rounds) {
-      DurableFiles.replaceWithoutSync(
-          Files.createDirectories(directory.resolve(FINDINGS_DIRECTORY))
+      AdvisoryFiles.tryReplace(
+          directory
+              .resolve(FINDINGS_DIRECTORY)
               .resolve(String.format(Locale.ROOT, "round-%06d.json", round.number())),
           Json.toBytes(round));
     }
   }
 
-  /** Copies what is still missing after the attempt's end, and allows time for a large segment. */
-  void collectSegments(Map<Endpoint, AttemptStatus> statuses) throws IOException {
-    copiedCounts.clear();
-    copyNewSegments(statuses, AttemptAgents.TRANSFER_TIMEOUT);
+  /**
+   * Copies what is still missing after the attempt's end, and allows time for a large segment.
+   * Returns the failure of each agent that may hold a segment which no other one has delivered.
+   */
+  Map<Endpoint, FailedCallException> collectSegments(Map<Endpoint, AttemptStatus> statuses)
+      throws IOException {
+    Map<Endpoint, FailedCallException> failures = new HashMap<>();
+    List<Endpoint> sources =
+        statuses.entrySet().stream()
+            .filter(status -> status.getValue().segmentCount() > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    // The second pass also skips the segments that later agents have delivered in the first.
+    for (int pass = 0; pass < COLLECTION_PASS_COUNT; pass++) {
+      failures.clear();
+      for (Endpoint agent : sources) {
+        try {
+          for (SegmentId id : agents.listSegments(agent)) {
+            copySegment(agent, id, AttemptAgents.TRANSFER_TIMEOUT);
+          }
+        } catch (FailedCallException e) {
+          failures.put(agent, e);
+        }
+      }
+      sources = List.copyOf(failures.keySet());
+    }
+    return failures;
   }
 
   Findings getFindings() {
@@ -124,42 +168,20 @@ final class SegmentCopier {
     FileUtils.deleteDirectory(directory.resolve(FINDINGS_DIRECTORY).toFile());
   }
 
-  private void copyNewSegments(Map<Endpoint, AttemptStatus> statuses, Duration timeout)
-      throws IOException {
-    for (Map.Entry<Endpoint, AttemptStatus> status : statuses.entrySet()) {
-      Endpoint agent = status.getKey();
-      if (copiedCounts.getOrDefault(agent, 0) < status.getValue().segmentCount()) {
-        copiedCounts.put(agent, copyFromAgent(agent, timeout));
-      }
+  /** Skips a segment that the store does not need. */
+  private void copySegment(Endpoint agent, SegmentId id, Duration timeout)
+      throws IOException, FailedCallException {
+    if (!openStore().getIndex().isNeeded(id)) {
+      return;
     }
-  }
-
-  /** Returns the number of the agent's segments that no later poll needs to fetch. */
-  private int copyFromAgent(Endpoint agent, Duration timeout) throws IOException {
-    int doneCount = 0;
-    for (SegmentId id : agents.listSegments(agent)) {
-      if (openStore().getIndex().isNeeded(id)
-          && !copySegment(agent, id, timeout)
-          // A sealed segment can be too large for a poll.
-          && id.kind() != SegmentId.Kind.SEALED) {
-        break;
-      }
-      doneCount++;
-    }
-    return doneCount;
-  }
-
-  /** Returns false if the agent delivered no intact copy in time. */
-  private boolean copySegment(Endpoint agent, SegmentId id, Duration timeout) throws IOException {
     Path download = new AttemptDirectory(directory).createStagingPath();
     try {
-      if (!agents.fetchSegment(agent, id, download, timeout)) {
-        return false;
-      }
+      agents.fetchSegment(agent, id, download, timeout);
       openStore().addFile(id, download);
-      return true;
-    } catch (DamagedRecordingException damaged) {
-      return false;
+    } catch (DamagedRecordingException e) {
+      throw new FailedCallException(
+          "Agent %s delivered a damaged %s: %s"
+              .formatted(agent, id.formatFileName(), e.getMessage()));
     } finally {
       Files.deleteIfExists(download);
     }

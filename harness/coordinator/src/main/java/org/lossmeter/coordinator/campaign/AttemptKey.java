@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.UsageException;
@@ -38,10 +39,15 @@ record AttemptKey(String trialId, int number, String attemptId) {
   static final String LOCAL_AGENT_LABEL = "local_agent";
 
   static AttemptKey of(AttemptInfo info) {
-    return new AttemptKey(
-        Objects.requireNonNull(info.labels().get(TRIAL_LABEL)),
-        Integer.parseInt(info.labels().get(NUMBER_LABEL)),
-        info.attemptId());
+    return parseLabels(info.attemptId(), info.labels()).orElseThrow();
+  }
+
+  /** Returns empty for the attempt of a single trial. */
+  static Optional<AttemptKey> parseLabels(String attemptId, Map<String, String> labels) {
+    return Optional.ofNullable(labels.get(TRIAL_LABEL))
+        .map(
+            trialId ->
+                new AttemptKey(trialId, Integer.parseInt(labels.get(NUMBER_LABEL)), attemptId));
   }
 
   static boolean hasLocalAgent(AttemptInfo info) {

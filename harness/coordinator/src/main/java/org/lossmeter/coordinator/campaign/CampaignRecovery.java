@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -43,16 +44,23 @@ import org.lossmeter.rules.trial.InvalidityRules;
 /**
  * Reconciles the queue with the two places that outlive a coordinator: the output directory and the
  * agents. Attempts are matched by ID, so none is counted twice. Confined to the scheduler's thread,
- * and used only while it runs no attempt.
+ * and used only while it runs no attempt, except for {@link #recordCompletion} and {@link
+ * #retryPendingAttempts}.
  */
-final class CampaignRecovery {
+final class CampaignRecovery implements AutoCloseable {
   private static final Duration DELETE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Exceeds the time after which a silent machine is lost. */
+  private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration SETTLE_INTERVAL = Duration.ofSeconds(1);
 
   private final CampaignContext context;
   private final TrialQueue queue;
   private final RunningAttempts running;
   private final CampaignManifests manifests;
   private final UnobservedAttempts unobserved;
+  private final LateCollection lateCollection;
   private final Set<String> refetchedAttemptIds = new HashSet<>();
   private final Set<AttemptKey> readoptedKeys = new HashSet<>();
 
@@ -65,7 +73,8 @@ final class CampaignRecovery {
     this.context = context;
     this.queue = queue;
     this.running = running;
-    this.unobserved = new UnobservedAttempts(context, queue);
+    this.unobserved = new UnobservedAttempts(context, queue, running);
+    this.lateCollection = new LateCollection(context, running, unobserved);
   }
 
   /** Replays the attempts on disk, and adopts those that only the agents can finish. */
@@ -128,7 +137,7 @@ final class CampaignRecovery {
           }
         });
     ResumeCheck.requireSealedRecordings(manifests.listSeals(), recordedIds.size());
-    adoptUncollected(stored);
+    adoptUncollected(listings);
   }
 
   /**
@@ -136,31 +145,42 @@ final class CampaignRecovery {
    * invalid recording that was written in its absence, and a round's finding is added to it.
    * Returns whether any attempt was adopted.
    */
-  boolean adoptLateAttempts() throws IOException {
-    manifests.reloadFindings();
-    Map<Endpoint, List<AttemptListing>> listings = fetchListings();
-    Map<AttemptKey, StoredAttempt> stored =
-        selectOwnAttempts(StoredAttempt.mergeListings(listings));
-    Set<AttemptKey> unfinished = adoptUncollected(stored);
+  boolean adoptLateAttempts() throws IOException, InterruptedException {
+    lateCollection.awaitRetry();
     if (running.countAttempts() > 0) {
       return true;
     }
-    // A rebuilt directory may name ledger machines that have been replaced since.
-    stored.forEach(
-        (key, attempt) -> {
-          if (!attempt.plan().formerLedgerNodes().isEmpty()
-              && !AttemptInfo.of(attempt.plan()).hasLedgerMajorityIn(listings.keySet())) {
-            unfinished.add(key);
-          }
-        });
-    unobserved.removeCollected(listings.keySet(), unfinished);
-    return false;
+    manifests.reloadFindings();
+    long endNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+    while (true) {
+      Map<Endpoint, List<AttemptListing>> listings = fetchListings();
+      boolean unsettled = adoptUncollected(listings);
+      if (running.countAttempts() > 0) {
+        return true;
+      }
+      unobserved.removeListedAgents(listings.keySet());
+      if (!unsettled || System.nanoTime() - endNanos > 0) {
+        unobserved.logPendingAttempts();
+        return false;
+      }
+      Thread.sleep(SETTLE_INTERVAL.toMillis());
+    }
   }
 
-  /** Keeps the trial pending if this coordinator could not confirm the attempt's end. */
+  /** Keeps the trial pending exactly if the attempt's runner has left evidence uncollected. */
   void recordCompletion(AttemptKey key) throws IOException {
-    unobserved.addAttempt(
+    unobserved.updateAttempt(
         AttemptInfo.readFrom(key.resolveDirectory(context.directory())).orElseThrow());
+  }
+
+  /** See {@link LateCollection#retryPendingAttempts}. */
+  boolean retryPendingAttempts() throws IOException, InterruptedException {
+    return lateCollection.retryPendingAttempts();
+  }
+
+  @Override
+  public void close() {
+    lateCollection.close();
   }
 
   List<String> listDeletableAttemptIds() {
@@ -269,37 +289,43 @@ final class CampaignRecovery {
     return SummaryCache.addResult(context.directory(), directory, result);
   }
 
-  /** Returns the attempts that have an invalid result here, but may still commit a recording. */
-  private Set<AttemptKey> adoptUncollected(Map<AttemptKey, StoredAttempt> listed)
+  /** Returns whether an attempt is pending only until a failing agent replies or is lost. */
+  private boolean adoptUncollected(Map<Endpoint, List<AttemptListing>> listings)
       throws IOException {
+    Map<AttemptKey, StoredAttempt> listed =
+        selectOwnAttempts(StoredAttempt.mergeListings(listings));
     List<AttemptKey> stale = new ArrayList<>();
     Set<AttemptKey> unfinished = new HashSet<>();
-    listed.forEach(
-        (key, attempt) -> {
-          if (attempt.active() && isCollected(key, attempt)) {
-            Path directory = key.resolveDirectory(context.directory());
-            if (LateFindings.mayStillCommit(directory, attempt, createAgents(attempt))) {
-              unfinished.add(key);
-            } else {
-              stale.add(key);
-            }
-          }
-        });
+    for (Map.Entry<AttemptKey, StoredAttempt> entry : listed.entrySet()) {
+      AttemptKey key = entry.getKey();
+      if (entry.getValue().active() && isCollected(key, entry.getValue())) {
+        if (LateFindings.mayStillCommit(
+            key.resolveDirectory(context.directory()), entry.getValue(), listings)) {
+          unfinished.add(key);
+        } else {
+          stale.add(key);
+        }
+      }
+    }
     stale.forEach(
         key -> createAgents(Objects.requireNonNull(listed.get(key))).stopAttempt(isKept(key)));
     // An attempt may have added a finding or its recording until it was stopped.
     Map<AttemptKey, StoredAttempt> stored = new HashMap<>(listed);
     if (!stale.isEmpty()) {
-      stored.putAll(listStoredAttempts());
+      // An agent that fails this listing keeps its attempts from the first one.
+      listStoredAttempts()
+          .forEach((key, attempt) -> stored.merge(key, attempt, StoredAttempt::updateWith));
     }
-    List<AttemptKey> collected = new ArrayList<>();
+    Map<AttemptKey, AttemptInfo> invalid = new TreeMap<>(AttemptKey.ORDER);
     for (Map.Entry<AttemptKey, StoredAttempt> entry : stored.entrySet()) {
       AttemptKey key = entry.getKey();
       // An attempt that outlives this adoption too stays pending, so that the run can end.
       if (unfinished.contains(key) && readoptedKeys.add(key)) {
         running.adoptAttempt(entry.getValue());
       } else if (isCollected(key, entry.getValue())) {
-        collected.add(key);
+        if (mayHoldFindings(key, entry.getValue())) {
+          invalid.put(key, AttemptInfo.of(entry.getValue().plan()));
+        }
       } else if (queue.findResult(key) == null || refetchedAttemptIds.add(key.attemptId())) {
         AttemptInfo info = AttemptInfo.of(entry.getValue().plan());
         unobserved.addAttempt(info);
@@ -308,24 +334,20 @@ final class CampaignRecovery {
       }
     }
     // This takes long, and the agents stop a running attempt that no coordinator polls.
-    for (AttemptKey key : collected) {
-      collectLateFindings(key, Objects.requireNonNull(stored.get(key)));
+    unobserved.listCollectableAttempts().forEach(info -> invalid.put(AttemptKey.of(info), info));
+    boolean unsettled = false;
+    for (Map.Entry<AttemptKey, AttemptInfo> entry : invalid.entrySet()) {
+      unsettled |=
+          lateCollection.collectAttempt(
+              entry.getValue(), stored.get(entry.getKey()), listings.keySet());
     }
-    return unfinished;
+    return unsettled;
   }
 
-  private void collectLateFindings(AttemptKey key, StoredAttempt attempt) throws IOException {
-    if (attempt.committedDigest() == null
+  private boolean mayHoldFindings(AttemptKey key, StoredAttempt attempt) {
+    return attempt.committedDigest() == null
         && (attempt.hasSegments() || attempt.abort() != null)
-        && Objects.requireNonNull(queue.findResult(key)).counts() == null) {
-      Path directory = key.resolveDirectory(context.directory());
-      Optional<TrialResult> result =
-          LateFindings.amendRecording(directory, attempt, createAgents(attempt));
-      if (result.isPresent()) {
-        running.recordResult(
-            key, SummaryCache.addResult(context.directory(), directory, result.get()));
-      }
-    }
+        && Objects.requireNonNull(queue.findResult(key)).counts() == null;
   }
 
   private AttemptAgents createAgents(StoredAttempt attempt) {
@@ -350,7 +372,8 @@ final class CampaignRecovery {
   }
 
   private Map<Endpoint, List<AttemptListing>> fetchListings() {
-    return StoredAttempt.fetchListings(context.getFleet(), context.identity().campaignId());
+    return StoredAttempt.fetchListings(
+        context.getFleet(), context.getFleet().listAgents(), context.identity().campaignId());
   }
 
   private Map<AttemptKey, StoredAttempt> selectOwnAttempts(Map<String, StoredAttempt> attempts) {

@@ -53,7 +53,8 @@ public final class CampaignScheduler {
 
   /** Blocks until the campaign ends and its reports are written. */
   public CampaignResult runTrials() throws IOException, InterruptedException {
-    try (running) {
+    try (running;
+        recovery) {
       earlier.loadCampaigns();
       recovery.restoreAttempts();
       context.getFleet().watchInventory();
@@ -61,6 +62,7 @@ public final class CampaignScheduler {
         manifests.publishManifest();
         publisher.publishResult();
         drainQueue();
+        running.requireNoFailure();
       } while (recovery.adoptLateAttempts());
     }
     context.getFleet().requireControl();
@@ -105,6 +107,10 @@ public final class CampaignScheduler {
         context
             .getCancellation()
             .cancel("a lack of reachable machines with free memory and disk", Duration.ZERO);
+      }
+      if (recovery.retryPendingAttempts()) {
+        manifests.publishFindings();
+        publisher.publishResult();
       }
       publisher.publishProgress(getElapsed());
       running.cancelStoppedProfiles();

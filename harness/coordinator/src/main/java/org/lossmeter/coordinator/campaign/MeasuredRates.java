@@ -20,7 +20,7 @@ final class MeasuredRates {
   void recordAttempt(CampaignTrial trial, AttemptSummary attempt) {
     Long rate = attempt.evidence().measuredRate();
     if (rate != null
-        && attempt.counts() != null
+        && (attempt.counts() != null || attempt.evidence().finishedPart() != null)
         && attempt.evidence().faultBegan()
         && Collections.disjoint(attempt.reasons(), UNSUSTAINED_REASONS)) {
       ratesByProfile.putIfAbsent(trial.profile(), rate);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +30,6 @@ import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
 import org.lossmeter.coordinator.placement.Placement;
-import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.SummaryCache;
 import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.report.view.Phrases;
@@ -55,6 +55,11 @@ final class RunningAttempts implements AutoCloseable {
   private final Map<AttemptKey, AttemptRunner> runners = new TreeMap<>(AttemptKey.ORDER);
   private final Map<AttemptKey, Handle> handles = new HashMap<>();
   private final Map<String, Cancellation> cancellationsByProfile = new HashMap<>();
+  private final Map<Future<Completion>, AttemptKey> keysByFuture = new HashMap<>();
+
+  /** What ended each attempt whose thread failed. Their trials stay pending. */
+  private final Map<AttemptKey, Throwable> failures = new LinkedHashMap<>();
+
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final CompletionService<Completion> completions =
       new ExecutorCompletionService<>(executor);
@@ -77,6 +82,21 @@ final class RunningAttempts implements AutoCloseable {
   void adoptAttempt(StoredAttempt stored) {
     submitAttempt(
         AttemptInfo.of(stored.plan()), AttemptPlans.recoverPlacement(stored.plan()), stored);
+  }
+
+  /** Returns whether the attempt runs, or its thread has failed. */
+  boolean hasStarted(AttemptKey key) {
+    return runners.containsKey(key) || failures.containsKey(key);
+  }
+
+  /** Throws the first exception that has ended an attempt's thread. */
+  void requireNoFailure() throws IOException {
+    for (Throwable failure : failures.values()) {
+      if (failure instanceof IOException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("an attempt's thread failed", failure);
+    }
   }
 
   int countAttempts() {
@@ -132,23 +152,19 @@ final class RunningAttempts implements AutoCloseable {
     return descriptions;
   }
 
-  /**
-   * Adds the acknowledged writes that the rounds of attempts under test lack to the known findings.
-   */
+  /** Adds what the rounds of the running attempts have found to the known findings. */
   void recordMissingAcks() {
     runners.forEach(
         (key, runner) -> {
           int segmentCount = runner.countSegments();
-          List<RoundFindings> rounds = runner.listRoundFindings();
-          long lostCount = RoundFindings.sumLossBounds(rounds).lower();
-          if (queue.getTrial(key.trialId()).expectation() == Expectation.ZERO_LOSS
-              && (lostCount > 0
-                  || rounds.stream().anyMatch(round -> round.acknowledgedLogOnly() > 0))) {
-            queue
-                .getFindings()
-                .addMissingAcks(
-                    queue.getTrial(key.trialId()), key.attemptId(), lostCount, segmentCount);
-          }
+          queue
+              .getFindings()
+              .addRunningAttempt(
+                  queue.getTrial(key.trialId()),
+                  key.attemptId(),
+                  runner.listRoundFindings(),
+                  segmentCount,
+                  /* machineMayFail= */ !context.getFleet().isLocal());
         });
   }
 
@@ -216,18 +232,34 @@ final class RunningAttempts implements AutoCloseable {
     if (future == null) {
       return Optional.empty();
     }
+    AttemptKey key = Objects.requireNonNull(keysByFuture.remove(future));
+    runners.remove(key);
+    handles.remove(key);
     try {
       Completion completion = future.get();
-      runners.remove(completion.key());
-      handles.remove(completion.key());
-      recordResult(completion.key(), completion.summary());
+      recordResult(key, completion.summary());
       return Optional.of(completion);
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException cause) {
+      recordFailure(key, Objects.requireNonNull(e.getCause()));
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * An I/O error concerns every attempt, and ends the run. Remote attempts outlive that, whereas
+   * local ones need time to finish their rounds.
+   */
+  private void recordFailure(AttemptKey key, Throwable failure) throws IOException {
+    if (failure instanceof IOException cause) {
+      if (!context.getFleet().isLocal()) {
         throw cause;
       }
-      throw new IllegalStateException("an attempt's thread failed", e.getCause());
+      context.getCancellation().cancel("an I/O error", CampaignLimits.MAX_GRACE_PERIOD);
     }
+    failures.put(key, failure);
+    context.logLine(
+        "%s: attempt %s is pending until --resume, because the coordinator failed to follow it: %s"
+            .formatted(key.trialId(), key.number(), failure));
   }
 
   /** Records the {@code summary} of the recording in the attempt's directory in the queue. */
@@ -265,19 +297,30 @@ final class RunningAttempts implements AutoCloseable {
     handles.put(key, new Handle(info.settings(), placement, cancellation, System.nanoTime()));
     queue.recordStart(key);
 
-    completions.submit(
-        () -> {
-          TrialResult result =
-              stored == null ? runner.runAttempt(progress -> {}) : runner.adoptAttempt(stored);
-          AttemptSummary summary = SummaryCache.addResult(context.directory(), directory, result);
-          runner.stopProcesses(
-              context.retention(), result, lossExpected && !summary.hasFailedCalibration());
-          // Remote copies stay until the campaign ends, in case this machine loses its disk.
-          if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
-            runner.deleteAgentFiles();
-          }
-          release.run();
-          return new Completion(key, trial, placement, summary);
-        });
+    Future<Completion> future =
+        completions.submit(
+            () -> {
+              try {
+                TrialResult result =
+                    stored == null
+                        ? runner.runAttempt(progress -> {})
+                        : runner.adoptAttempt(stored);
+                AttemptSummary summary =
+                    SummaryCache.addResult(context.directory(), directory, result);
+                runner.stopProcesses(
+                    context.retention(), result, lossExpected && !summary.hasFailedCalibration());
+                // Remote copies stay until the campaign ends, in case this machine loses its disk.
+                if (context.getFleet().isLocal() && !DataRetention.isKept(directory)) {
+                  runner.deleteAgentFiles();
+                }
+                return new Completion(key, trial, placement, summary);
+              } catch (RuntimeException e) {
+                runner.abandonAttempt();
+                throw e;
+              } finally {
+                release.run();
+              }
+            });
+    keysByFuture.put(future, key);
   }
 }

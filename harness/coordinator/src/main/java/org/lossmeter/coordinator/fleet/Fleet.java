@@ -193,6 +193,19 @@ public final class Fleet implements Closeable {
     return membership.listMembers().stream().map(Machine::getEndpoint).toList();
   }
 
+  /** Returns the current address of {@code agent}. A local agent gets a new port in each run. */
+  public Endpoint resolveAgent(Endpoint agent) {
+    return localAgent == null ? agent : localAgent.getEndpoint();
+  }
+
+  /**
+   * Keeps {@code agents}, which may hold evidence of the attempt, from counting as drained.
+   * Replaces the attempt's earlier ones.
+   */
+  public void holdAgents(String attemptId, Set<Endpoint> agents) {
+    membership.holdAgents(attemptId, agents);
+  }
+
   /** Returns the machines on which a trial may start now. */
   public List<MachineLoad> listAvailableMachines() {
     return reservations.listMachines().stream()
@@ -411,7 +424,7 @@ public final class Fleet implements Closeable {
 
   /** After a resume, stored plans name the port that the previous local agent had. */
   private @Nullable Machine findMachine(Endpoint agent) {
-    return membership.findMember(localAgent == null ? agent : localAgent.getEndpoint());
+    return membership.findMember(resolveAgent(agent));
   }
 
   private Machine getMachine(Endpoint agent) {

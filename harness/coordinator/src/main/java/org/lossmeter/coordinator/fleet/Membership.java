@@ -43,6 +43,9 @@ final class Membership {
   private final Map<Endpoint, Candidate> candidates = new LinkedHashMap<>();
   private final Map<Endpoint, MachineStatus> removedStatuses = new HashMap<>();
 
+  /** By attempt ID, the agents that may hold evidence which has not been collected. */
+  private final Map<String, Set<Endpoint>> heldAgents = new HashMap<>();
+
   /** Replaced on every change, so that readers need no lock. */
   private volatile Map<Endpoint, Machine> members;
 
@@ -111,6 +114,14 @@ final class Membership {
     }
   }
 
+  synchronized void holdAgents(String attemptId, Set<Endpoint> agents) {
+    if (agents.isEmpty()) {
+      heldAgents.remove(attemptId);
+    } else {
+      heldAgents.put(attemptId, Set.copyOf(agents));
+    }
+  }
+
   synchronized void closeClients() {
     members.values().forEach(machine -> machine.getClient().close());
     candidates.values().forEach(candidate -> candidate.machine.getClient().close());
@@ -121,7 +132,10 @@ final class Membership {
     Endpoint agent = machine.getEndpoint();
     machine.markRemoved();
     // The scheduler may be about to reserve it, from a list of machines that predates the removal.
-    boolean drained = removedStatuses.containsKey(agent) && reservations.isIdle(agent);
+    boolean drained =
+        removedStatuses.containsKey(agent)
+            && reservations.isIdle(agent)
+            && heldAgents.values().stream().noneMatch(agents -> agents.contains(agent));
     if (drained && machine.isLost()) {
       machine.markReleased();
     }

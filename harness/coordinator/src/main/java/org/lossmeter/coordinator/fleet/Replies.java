@@ -2,11 +2,15 @@ package org.lossmeter.coordinator.fleet;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Failures;
+import org.lossmeter.rpc.RpcException;
 
 /** The outcome of one request to several agents. Each agent is in exactly one of the maps. */
 public record Replies<T>(Map<Endpoint, T> values, Map<Endpoint, Throwable> failures) {
@@ -35,6 +39,33 @@ public record Replies<T>(Map<Endpoint, T> values, Map<Endpoint, Throwable> failu
       throw new IOException(describeFailures(operation));
     }
     return values;
+  }
+
+  /** Returns the value of {@code agent}, which must be one of {@link #listAgents}. */
+  public T requireValue(Endpoint agent, String operation) throws FailedCallException {
+    Throwable failure = failures.get(agent);
+    if (failure != null) {
+      throw new FailedCallException(
+          "%s failed on agent %s: %s"
+              .formatted(operation, agent, Failures.describeFailure(failure)));
+    }
+    return Objects.requireNonNull(values.get(agent));
+  }
+
+  public void requireSuccess(String operation) throws FailedCallException {
+    if (!failures.isEmpty()) {
+      throw new FailedCallException(describeFailures(operation));
+    }
+  }
+
+  /** Returns every agent that was called. */
+  public List<Endpoint> listAgents() {
+    return Stream.concat(values.keySet().stream(), failures.keySet().stream()).toList();
+  }
+
+  /** Returns whether {@code agent} replied with an error. */
+  public boolean isRefusedBy(Endpoint agent) {
+    return failures.get(agent) instanceof RpcException;
   }
 
   public String describeFailures(String operation) {

@@ -1,11 +1,13 @@
 package org.lossmeter.coordinator.fleet;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,22 +37,25 @@ public record StoredAttempt(
 
   private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Asks every agent, and returns the started attempts of {@link AgentApi#listAttempts} by ID. */
+  /**
+   * Returns the started attempts of {@link AgentApi#listAttempts} on the agents that reply, by ID.
+   * The result does not show that an attempt is absent.
+   */
   public static Map<String, StoredAttempt> listAttempts(Fleet fleet) {
-    return mergeListings(
-        fleet
-            .callAgents(
-                fleet.listAgents(),
-                LISTING_TIMEOUT,
-                (agent, client) -> client.getApi().listAttempts())
-            .values());
+    return mergeListings(fetchAllListings(fleet).values());
+  }
+
+  public static Replies<List<AttemptListing>> fetchAllListings(Fleet fleet) {
+    return fleet.callAgents(
+        fleet.listAgents(), LISTING_TIMEOUT, (agent, client) -> client.getApi().listAttempts());
   }
 
   /** Returns the campaign's attempts on each agent that replies. */
-  public static Map<Endpoint, List<AttemptListing>> fetchListings(Fleet fleet, String campaignId) {
+  public static Map<Endpoint, List<AttemptListing>> fetchListings(
+      Fleet fleet, Collection<Endpoint> agents, String campaignId) {
     return fleet
         .callAgents(
-            fleet.listAgents(),
+            agents,
             LISTING_TIMEOUT,
             (agent, client) -> client.getApi().listCampaignAttempts(campaignId))
         .values();
@@ -103,19 +108,30 @@ public record StoredAttempt(
     return committedDigest != null && !committedDigest.equals(summary.recordingDigest());
   }
 
+  /** Adds a {@code later} listing, which may lack some agents. */
+  public StoredAttempt updateWith(StoredAttempt later) {
+    return later.agents.containsAll(agents) ? later : later.mergeWith(this);
+  }
+
   private StoredAttempt mergeWith(StoredAttempt other) {
     StoredAttempt latest =
         Collections.max(
             List.of(this, other),
             Comparator.comparingLong((StoredAttempt copy) -> copy.plan.controllerGeneration())
                 .thenComparing(copy -> copy.abort != null)
-                .thenComparing(copy -> copy.abort != null && copy.abort.cause() == null));
+                .thenComparing(copy -> copy.abort != null && copy.abort.cause() == null)
+                .thenComparingInt(StoredAttempt::getCollectedRoundCount));
     return new StoredAttempt(
         other.plan.computeRevision() > plan.computeRevision() ? other.plan : plan,
-        Stream.concat(agents.stream(), other.agents.stream()).toList(),
+        Stream.concat(agents.stream(), other.agents.stream()).distinct().toList(),
         active || other.active,
         committedDigest != null ? committedDigest : other.committedDigest,
         hasSegments || other.hasSegments,
         latest.abort);
+  }
+
+  /** The coordinator raises the limit on the kept rounds once it has collected the segments. */
+  private int getCollectedRoundCount() {
+    return abort == null ? -1 : Objects.requireNonNullElse(abort.collectedRounds(), -1);
   }
 }

@@ -9,10 +9,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.common.Json;
+import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
+import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.DataFiles;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.InvalidityRules;
 
 class DataRetentionTest {
   private static final TrialResult LOSS = createResult(Verdict.LOSS, List.of());
@@ -31,6 +34,29 @@ class DataRetentionTest {
     assertThat(directory).isEmptyDirectory();
     assertThat(retention.decideRetention(directory, LOSS, false, createSizes(1))).isNotEmpty();
     assertThat(retention.decideRetention(directory, ANOMALY, true, createSizes(1))).isNotEmpty();
+  }
+
+  @Test
+  void keepsTheDataOfAnInvalidAttemptWhoseRoundFoundAnAnomaly() throws IOException {
+    RoundFindings round =
+        new RoundFindings(
+            1,
+            true,
+            1,
+            1,
+            0,
+            0,
+            LossBounds.ZERO,
+            List.of(Reason.ANOMALY),
+            List.of("a duplicate row"),
+            List.of());
+    TrialResult invalid =
+        TrialResult.createInvalid(InvalidityRules.COORDINATOR_EXIT, null, List.of(round));
+
+    assertThat(
+            new DataRetention(/* keepAll= */ false, 100)
+                .decideRetention(directory, invalid, false, createSizes(1)))
+        .isNotEmpty();
   }
 
   @Test
@@ -86,7 +112,15 @@ class DataRetentionTest {
   private static TrialResult createResult(Verdict verdict, List<Reason> reasons) {
     return Json.getMapper()
         .convertValue(
-            Map.of("verdict", verdict, "reasons", reasons, "lost_by_node", Map.of("database-2", 1)),
+            Map.of(
+                "verdict",
+                verdict,
+                "reasons",
+                reasons,
+                "round_findings",
+                List.of(),
+                "lost_by_node",
+                Map.of("database-2", 1)),
             TrialResult.class);
   }
 }

@@ -90,8 +90,7 @@ class RoundLossTest {
     storeSegment(history.closeRound(lostCount));
     Invalidity lostAgent = InvalidityRules.describeLostAgents("lost").withMajorityConfirmed(true);
 
-    Invalidity reason =
-        new AttemptDirectory(directory).recordCollectedRounds(lostAgent, reportedRound);
+    Invalidity reason = new AttemptDirectory(directory).recordAbort(lostAgent, reportedRound);
 
     assertThat(abortAttempt(reason).keptRounds()).hasSize(expectedRoundCount);
   }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +24,7 @@ class SegmentCopierTest {
   void newRoundsNeedNoPermit() throws IOException {
     SegmentCopier copier = createCopier(2);
 
-    copier.followSegments(Map.of());
+    copier.judgeSegments();
 
     assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(2 * 7);
   }
@@ -34,14 +33,14 @@ class SegmentCopierTest {
   void backlogDelaysNoPollWhileOtherAttemptsCatchUp() throws IOException {
     SegmentCopier copier = createCopier(5);
 
-    copier.followSegments(Map.of());
+    copier.judgeSegments();
     assertThat(copier.getFindings().segmentCount()).isZero();
     assertThat(directory.resolve(SegmentCopier.FINDINGS_DIRECTORY)).doesNotExist();
 
     backlogPermits.release();
     // Each poll with a permit judges at least one round.
     for (int index = 0; index < 5; index++) {
-      copier.followSegments(Map.of());
+      copier.judgeSegments();
     }
     assertThat(copier.getFindings().segmentCount()).isEqualTo(5);
     assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(5 * 7);
@@ -51,11 +50,11 @@ class SegmentCopierTest {
   @Test
   void recordingSupersedesABacklog() throws IOException {
     SegmentCopier copier = createCopier(5);
-    copier.followSegments(Map.of());
+    copier.judgeSegments();
     backlogPermits.release();
 
     copier.deleteCopies();
-    copier.followSegments(Map.of());
+    copier.judgeSegments();
 
     assertThat(directory).isEmptyDirectory();
   }

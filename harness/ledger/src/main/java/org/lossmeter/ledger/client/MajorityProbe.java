@@ -1,5 +1,6 @@
 package org.lossmeter.ledger.client;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.ledger.protocol.Membership;
@@ -16,9 +17,12 @@ public final class MajorityProbe implements Participant {
       new StatusRequest(0, null, Long.MIN_VALUE, /* fence= */ false, /* includeProposals= */ false);
 
   private final Network network;
+  private final Set<Integer> excludedIndexes;
   private final MajorityConfirmation confirmation;
 
-  public MajorityProbe(Membership membership, Network network) {
+  /** The nodes of {@code excludedIndexes} count towards no majority. */
+  public MajorityProbe(Membership membership, Network network, Set<Integer> excludedIndexes) {
+    this.excludedIndexes = excludedIndexes;
     this.network = network;
     confirmation = new MajorityConfirmation(membership, REQUEST.sentNanos());
   }
@@ -45,7 +49,7 @@ public final class MajorityProbe implements Participant {
 
   @Override
   public void handleReply(int nodeIndex, Message reply, long nowNanos) {
-    if (reply instanceof Status status) {
+    if (reply instanceof Status status && !excludedIndexes.contains(nodeIndex)) {
       confirmation.handleStatus(nodeIndex, status);
     }
   }
