@@ -240,6 +240,17 @@ class ApplicationLoadTest {
         .contains(new Marker(CLIENT_ID, "fault", 1, 3));
   }
 
+  @Test
+  void eachRoundRecordsItsOwnTimeout() {
+    simulated.runTicks(TIMEOUT_TICKS + 100);
+    assertThat(simulated.problems).hasSize(1);
+
+    simulated.worker.takeCheckpoint("read");
+    simulated.runTicks(100);
+
+    assertThat(simulated.problems).hasSize(2);
+  }
+
   private void printLines(String... lines) {
     Arrays.stream(lines).map(Program.Line::new).forEach(program.outputs::add);
   }
