@@ -211,22 +211,20 @@ public final class Fingerprints {
     if (firstPlan.serverSettings() == null || secondPlan.serverSettings() == null) {
       return true;
     }
-    return selectUnreported(firstPlan.serverSettings(), first, second)
-            .equals(selectUnreported(secondPlan.serverSettings(), first, second))
+    // A name that only one plan states may have the same value by default in the other.
+    return agreeOnSharedKeys(
+            firstPlan.serverSettings(),
+            secondPlan.serverSettings(),
+            name -> !(isReported(name, first) && isReported(name, second)))
         && (firstPlan.replications().equals(secondPlan.replications())
             || !Collections.disjoint(firstPlan.replications(), secondPlan.replications()));
   }
 
-  /** Omits the stated server settings whose observed values both fingerprints have. */
-  private static Map<String, String> selectUnreported(
-      Map<String, String> stated, Fingerprint first, Fingerprint second) {
-    Map<String, String> unreported = new TreeMap<>(stated);
-    unreported.keySet().removeIf(name -> isReported(name, first) && isReported(name, second));
-    return unreported;
-  }
-
   private static boolean isReported(String name, Fingerprint fingerprint) {
-    return fingerprint.servers() != null && fingerprint.servers().settings().containsKey(name);
+    return fingerprint.servers() != null
+        && fingerprint.servers().settings().keySet().stream()
+            .anyMatch(
+                reported -> reported.replace('-', '_').equalsIgnoreCase(name.replace('-', '_')));
   }
 
   /**

@@ -43,6 +43,8 @@ class FingerprintTest {
       'database': {'cluster': 'a'}, 'replication': {'mode': '%s'}   | sync   | async  | NOT_YET
       'database': {'settings': {'fsync': '%s'}}                     | on     | true   | NOT_YET
       'database': {'settings': {'unreported': '%s'}}                | on     | off    | YES
+      'database': {'settings': {'FSYNC': '%s'}}                     | on     | true   | NOT_YET
+      'database': {'settings': {'%s': 'warning'}}                   | logged | other  | NOT_YET
       'database': {'type': '%s'}                                    | a      | b      | YES
       'database': {'nodes': %s}                                     | 5      | 3      | YES
       'replication': {'ack_point': '%s'}                            | fsync  | read   | YES
