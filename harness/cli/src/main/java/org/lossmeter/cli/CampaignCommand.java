@@ -5,12 +5,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.coordinator.CampaignRun;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.CampaignGoal;
+import org.lossmeter.coordinator.campaign.CampaignIdentity;
 import org.lossmeter.coordinator.campaign.CampaignLimits;
 import org.lossmeter.coordinator.campaign.CampaignRequest;
 import org.lossmeter.coordinator.fleet.FleetReplicationResolver;
@@ -93,7 +95,8 @@ final class CampaignCommand implements Callable<Integer> {
     if (outputDirectory == null && !dryRun) {
       throw new ParameterException(spec.commandLine(), "Missing required option: '--output=DIR'");
     }
-    CampaignRequest request = new CampaignRequest(campaignId, resume, answerOptions.excludedIds);
+    CampaignRequest request =
+        new CampaignRequest(campaignId, resume, answerOptions.excludedIds, /* sizingCores= */ null);
     Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("."));
     Consumer<String> log = spec.commandLine().getErr()::println;
     CampaignAlerts alerts =
@@ -113,18 +116,29 @@ final class CampaignCommand implements Callable<Integer> {
               createRun(runOptions.createReplicationResolver(), directory, cancellation);
           monitoringOptions.startMetricsServer(directory, log);
           alerts.startPolling();
-          result = run.runCampaign(request);
+          result =
+              run.runCampaign(
+                  runOptions.inventory.inventoryFile == null
+                      ? request.withSizingCores(findSizingCores())
+                      : request);
           ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
           return answerOptions.decideRecentExitCode(result, Instant.now());
         },
         exitCode -> alerts.reportEnd(exitCode, result));
   }
 
+  /** A continued campaign keeps its load, whatever cores the machine has now. */
+  private int findSizingCores() throws IOException {
+    Optional<CampaignIdentity> identity =
+        outputDirectory == null ? Optional.empty() : CampaignIdentity.readFrom(outputDirectory);
+    return identity.map(CampaignIdentity::sizingCores).orElse(runOptions.getSizingCores());
+  }
+
   private CampaignRun createRun(
       FleetReplicationResolver resolver, Path directory, Cancellation cancellation)
       throws IOException {
     return new CampaignRun(
-        CampaignLoader.load(campaignFile, runOptions.getSizingCores(), resolver),
+        CampaignLoader.load(campaignFile, findSizingCores(), resolver),
         runOptions.createOptions(directory, cancellation, spec.commandLine().getErr()),
         new CampaignLimits(maxParallel, deadline),
         new CampaignGoal(untilAnswer, answerOptions.parseBound()));

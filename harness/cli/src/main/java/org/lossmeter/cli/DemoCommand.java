@@ -76,7 +76,11 @@ final class DemoCommand implements Callable<Integer> {
     CampaignResult result =
         new CampaignRun(loadCampaign(), options, CampaignLimits.NONE, CampaignGoal.DEFAULT)
             .runCampaign(
-                new CampaignRequest(/* campaignId= */ null, /* resume= */ false, List.of()));
+                new CampaignRequest(
+                    /* campaignId= */ null,
+                    /* resume= */ false,
+                    List.of(),
+                    /* sizingCores= */ null));
     ResultPrinter.printSummary(spec, CampaignText.format(result), directory);
     return VerdictExitCode.of(result.verdict());
   }

@@ -86,7 +86,8 @@ public final class CampaignRun {
                   ? CampaignIdentity.generate(planDigest, settings.chooseSeed())
                   : CampaignIdentity.create(
                       request.campaignId(), planDigest, settings.chooseSeed()))
-              .withGoal(goal);
+              .withGoal(goal)
+              .withSizingCores(request.sizingCores());
       Optional<CampaignIdentity> known = CampaignIdentity.readFrom(directory);
       CampaignManifest initialManifest = null;
       if (known.isEmpty() && options.fleet().isLocal()) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.AttemptPlans;
 import org.lossmeter.coordinator.attempt.JsonFiles;
@@ -19,9 +20,16 @@ import org.lossmeter.coordinator.fleet.StoredAttempt;
  *
  * @param startedAt an ISO 8601 instant, in whole seconds
  * @param planDigest see {@link CampaignPlan#computeDigest()}
+ * @param sizingCores the cores that the default load was sized for; null with an inventory, whose
+ *     loads depend on no machine
  */
 public record CampaignIdentity(
-    String campaignId, String startedAt, String planDigest, long seed, CampaignGoal goal) {
+    String campaignId,
+    String startedAt,
+    String planDigest,
+    long seed,
+    CampaignGoal goal,
+    @Nullable Integer sizingCores) {
   static final String FILE_NAME = "identity.json";
   private static final String ID_LABEL = CampaignManifest.ID_LABEL;
   private static final String STARTED_AT_LABEL = "campaign_started_at";
@@ -33,6 +41,11 @@ public record CampaignIdentity(
 
   public CampaignIdentity {
     goal = Objects.requireNonNullElse(goal, CampaignGoal.DEFAULT);
+  }
+
+  public CampaignIdentity(
+      String campaignId, String startedAt, String planDigest, long seed, CampaignGoal goal) {
+    this(campaignId, startedAt, planDigest, seed, goal, null);
   }
 
   /** Returns whether {@code --id requestedId} may mean the campaign {@code campaignId}. */
@@ -86,11 +99,15 @@ public record CampaignIdentity(
   }
 
   CampaignIdentity withCampaignId(String otherId) {
-    return new CampaignIdentity(otherId, startedAt, planDigest, seed, goal);
+    return new CampaignIdentity(otherId, startedAt, planDigest, seed, goal, sizingCores);
+  }
+
+  public CampaignIdentity withSizingCores(@Nullable Integer cores) {
+    return new CampaignIdentity(campaignId, startedAt, planDigest, seed, goal, cores);
   }
 
   public CampaignIdentity withGoal(CampaignGoal otherGoal) {
-    return new CampaignIdentity(campaignId, startedAt, planDigest, seed, otherGoal);
+    return new CampaignIdentity(campaignId, startedAt, planDigest, seed, otherGoal, sizingCores);
   }
 
   CampaignManifest createManifest() {

@@ -102,7 +102,9 @@ final class TrialQueue {
   /** Returns the attempts whose remaining rounds the trial's next attempt runs, if any. */
   Optional<AttemptChain> findOpenChain(String trialId) {
     Entry entry = getEntry(trialId);
-    return entry.needsAttempt ? Optional.ofNullable(entry.openChain) : Optional.empty();
+    return isFinished(entry, listStoppedProfiles())
+        ? Optional.empty()
+        : Optional.ofNullable(entry.openChain);
   }
 
   /** Returns every trial that is expected to start, with its planned rate. */
@@ -140,8 +142,12 @@ final class TrialQueue {
 
   /** With {@code --until-answer}, the count follows the evidence. */
   int countPlannedTrials() {
+    Set<String> stoppedProfiles = listStoppedProfiles();
     return countQueuedTrials()
-        + (int) entries.values().stream().filter(entry -> !isQueued(entry)).count();
+        + (int)
+            entries.values().stream()
+                .filter(entry -> !isQueued(entry) || isFinished(entry, stoppedProfiles))
+                .count();
   }
 
   /**
@@ -196,7 +202,17 @@ final class TrialQueue {
   }
 
   int countFinishedTrials() {
-    return (int) entries.values().stream().filter(entry -> !entry.needsAttempt).count();
+    Set<String> stoppedProfiles = listStoppedProfiles();
+    return (int)
+        entries.values().stream().filter(entry -> isFinished(entry, stoppedProfiles)).count();
+  }
+
+  /** A stopped profile's trial ends with its current attempt, whatever rounds remain. */
+  private static boolean isFinished(Entry entry, Set<String> stoppedProfiles) {
+    return !entry.needsAttempt
+        || (stoppedProfiles.contains(entry.trial.profile())
+            && entry.running.isEmpty()
+            && !entry.finished.isEmpty());
   }
 
   int getNextAttemptNumber(String trialId) {

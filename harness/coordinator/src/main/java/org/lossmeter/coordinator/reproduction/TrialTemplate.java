@@ -1,7 +1,10 @@
 package org.lossmeter.coordinator.reproduction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,8 @@ record TrialTemplate(@JsonValue Map<String, String> valuesByName) {
 
   /** The load before each round's first step. */
   private static final int STEADY_SECONDS = 2;
+
+  private static final String SERVER_SETTINGS = "database.settings";
 
   private static final String REPLACED_NAMES =
       "seed|harness_faults|fault\\..*|load\\.(duration|writes|stages|tap)";
@@ -72,7 +77,9 @@ record TrialTemplate(@JsonValue Map<String, String> valuesByName) {
   TrialTemplate removeSettings(List<String> names) {
     Map<String, String> remaining = new TreeMap<>(valuesByName);
     for (String name : names) {
-      if (!valuesByName.containsKey(name)) {
+      if (name.startsWith(SERVER_SETTINGS + ".") && remaining.containsKey(SERVER_SETTINGS)) {
+        remaining.put(SERVER_SETTINGS, removeServerSetting(remaining.get(SERVER_SETTINGS), name));
+      } else if (!valuesByName.containsKey(name)) {
         throw new UsageException(
             "--unset is %s; expected one of the stated settings: %s"
                 .formatted(name, String.join(", ", valuesByName.keySet())));
@@ -80,6 +87,17 @@ record TrialTemplate(@JsonValue Map<String, String> valuesByName) {
       remaining.remove(name);
     }
     return new TrialTemplate(remaining);
+  }
+
+  /** {@code settings} is the JSON object that holds all of {@code database.settings}. */
+  private static String removeServerSetting(String settings, String name) {
+    ObjectNode values = Json.fromBytes(settings.getBytes(UTF_8), ObjectNode.class);
+    if (values.remove(name.substring(SERVER_SETTINGS.length() + 1)) == null) {
+      throw new UsageException(
+          "--unset is %s; expected one of the stated server settings: %s"
+              .formatted(name, String.join(", ", (Iterable<String>) values::fieldNames)));
+    }
+    return values.toString();
   }
 
   String formatFile(StepList steps) {

@@ -199,6 +199,20 @@ class TrialQueueTest {
         .allMatch(load -> load.rate() == 700 && !load.autoRate());
   }
 
+  @Test
+  void countsTheUnfinishedTrialOfAStoppedProfileAsFinished() {
+    queue =
+        new TrialQueue(
+            CampaignPlanTest.loadPlan("{faults: [pause], profiles: {a: {}}}")
+                .withGoal(new CampaignGoal(/* untilAnswer= */ true, null)));
+    queue.getFindings().addMissingAcks(queue.getTrial(TRIAL_ID), "id1", 7, 1);
+
+    recordResult(1, Verdict.INVALID, INTERRUPTED);
+
+    assertThat(queue.countFinishedTrials()).isOne();
+    assertThat(queue.countPlannedTrials()).isOne();
+  }
+
   private void recordResult(int number, Verdict verdict) {
     recordResult(number, verdict, AttemptEvidence.NONE);
   }

@@ -117,6 +117,23 @@ class TrialTemplateTest {
         .hasMessageContaining("replication.mode");
   }
 
+  @Test
+  void unsetRemovesOneServerSetting() {
+    TrialSettings recorded =
+        loadSettings("database={type: postgresql, settings: {fsync: 'off', work_mem: 8MB}}");
+    TrialTemplate template =
+        createVariant(recorded).template().removeSettings(List.of("database.settings.fsync"));
+
+    assertThat(
+            new SettingsVariant(template, List.of(), 1, ReplicationResolver.NONE)
+                .resolveSettings(StepList.of(recorded.fault().steps()))
+                .database()
+                .settings())
+        .containsOnlyKeys("work_mem");
+    assertThatThrownBy(() -> template.removeSettings(List.of("database.settings.fsync")))
+        .hasMessageEndingWith("stated server settings: work_mem");
+  }
+
   static Stream<String> listPresets() {
     return Stream.concat(FaultReader.PRESETS.stream(), FaultReader.EXTENDED_PRESETS.stream());
   }

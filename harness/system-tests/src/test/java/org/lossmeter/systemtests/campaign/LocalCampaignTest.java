@@ -61,6 +61,23 @@ class LocalCampaignTest {
     assertThat(directory.resolve("out/campaign.json")).hasBinaryContent(expectedJson);
   }
 
+  @Test
+  void resumesADefaultLoadWithAnotherNumberOfCores() throws IOException {
+    fixture.writeCampaign(1, 0, "duration: 5s");
+
+    for (int coreCount : List.of(2, 3)) {
+      new LossmeterProcess(
+              directory,
+              List.of("campaign", "campaign.yaml", "--output=out", "--resume", "--deadline=1s"),
+              List.of("JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=" + coreCount))
+          .awaitExit(5);
+    }
+
+    assertThat(fixture.readVerifiedResult("out").settings().values())
+        .singleElement()
+        .matches(settings -> settings.at("/load/clients").asInt() == 40);
+  }
+
   @Tag("extended")
   @Test
   void locksOutputAndLeavesNothingAfterCtrlC() throws Exception {
