@@ -25,3 +25,7 @@ campaign, it can be written again.
 An edited report of a 0.3.0 campaign passed as "Not checked", and the advice to verify with that build was useless, because 0.3.0 checks no report.
 Keeping the old renderer would have meant a second copy of every view. `verify` now requires the stored verdict in the text, Markdown and HTML
 reports, and refuses a `yes` in them if `campaign.json` has none. An edited count, or an edited CSV or JUnit file, still passes as not checked.
+
+That was later [fixed](bugs/legacy-report-count.md) in two parts. Checksums were adopted after all, but only for another build's files, where the
+alternative was no check. The reports of 0.3.0 and 0.4.0 have none, so their statements of counts are parsed. Comparing their numbers with today's rendering
+lost, because each corrected figure would fail an intact report. So did requiring only that each number occurs in `campaign.json`: an edit to 0 would pass.

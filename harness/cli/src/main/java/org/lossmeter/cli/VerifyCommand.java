@@ -48,7 +48,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
     if (verification.uncheckedReportCount() > 0) {
       StandardOutput.printText(
-          "Not checked: "
+          "Not checked in full: "
               + Numbers.formatCount(verification.uncheckedReportCount(), "report file")
               + " that another build wrote. Verify with that build, or read the results with report or analyze.\n");
     }

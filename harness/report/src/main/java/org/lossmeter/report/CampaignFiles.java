@@ -33,13 +33,17 @@ public final class CampaignFiles {
   public static void writeReports(Path campaignDirectory, CampaignResult result)
       throws IOException {
     CampaignReport report = CampaignReport.of(result, campaignDirectory);
+    ReportChecksums.deleteChecksums(campaignDirectory);
     for (ReportFormat format : REPORT_FORMATS) {
       format.writeFile(report);
     }
+    ReportChecksums.writeChecksums(
+        campaignDirectory, REPORT_FORMATS.stream().map(ReportFormat::getFileName).toList());
   }
 
   /** Deletes the files of {@link #writeReports}. */
   public static void deleteReports(Path campaignDirectory) throws IOException {
+    ReportChecksums.deleteChecksums(campaignDirectory);
     for (ReportFormat format : REPORT_FORMATS) {
       Files.deleteIfExists(campaignDirectory.resolve(format.getFileName()));
     }

@@ -3,6 +3,7 @@ package org.lossmeter.report;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,40 +12,59 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.BuildInfo;
+import org.lossmeter.common.Json;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.report.view.RerunCommand;
-import org.lossmeter.result.Answer;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.legacy.LegacyImporter;
 
 /**
  * Compares report files with those that verified results give. An absent file claims nothing, and
- * passes. Another build may word a report differently, so its reports are noted as unchecked.
+ * passes. Another build may word a report differently, so its files are compared with their {@link
+ * ReportChecksums}, or else read as a {@link ReleasedReport}.
  */
 final class StoredReports {
-  private static final Set<ReportFormat> PROSE_FORMATS =
-      Set.of(ReportFormat.TEXT, ReportFormat.MARKDOWN, ReportFormat.HTML);
-  private static final Pattern LEGACY_YES = Pattern.compile("(?m)Profile [^\\n<]*: yes($|[<*])");
-
   private interface Renderer {
     String renderReport() throws IOException;
   }
+
+  /**
+   * The parts of another build's {@code result.json} that its report states. The rest can be large.
+   */
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record StoredResult(
+      @Nullable JsonNode counts, @Nullable JsonNode lossBounds, @Nullable StoredTrial trial) {}
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record StoredTrial(int formatVersion) {}
 
   private StoredReports() {}
 
   /** {@code result} must come from an undamaged recording. */
   static Verification verifyTrialReport(Path trialDirectory, TrialResult result, String prefix)
       throws IOException {
-    return verifyFile(
-        trialDirectory.resolve(TrialFiles.REPORT),
+    Path file = trialDirectory.resolve(TrialFiles.REPORT);
+    if (Objects.requireNonNull(result.trial()).buildVersion().equals(BuildInfo.getVersion())) {
+      return verifyFile(file, prefix, () -> HtmlRenderer.renderTrial(trialDirectory, result));
+    }
+    if (!Files.exists(file)) {
+      return Verification.EMPTY;
+    }
+    StoredResult stored =
+        Json.getMapper()
+            .readValue(trialDirectory.resolve(TrialFiles.RESULT).toFile(), StoredResult.class);
+    return verifyOtherBuildsFile(
+        file,
         prefix,
-        Objects.requireNonNull(result.trial()).buildVersion(),
-        () -> HtmlRenderer.renderTrial(trialDirectory, result));
+        stored.trial() == null ? 0 : stored.trial().formatVersion(),
+        content ->
+            new ReleasedReport(ReportFormat.HTML, content)
+                .matchesTrial(Json.getMapper().valueToTree(stored)));
   }
 
   /**
@@ -90,58 +110,71 @@ final class StoredReports {
   /** Checks the report files in {@code directory}, whose JSON file holds {@code result}. */
   static Verification verifyCampaignReports(Path directory, CampaignResult result)
       throws IOException {
+    if (!result.reportBuildVersion().equals(BuildInfo.getVersion())) {
+      return verifyOtherBuildsReports(
+          directory, Json.fromBytes(Json.toBytes(result), JsonNode.class));
+    }
     CampaignReport report = CampaignReport.of(result, directory);
     List<Verification> files = new ArrayList<>();
     for (ReportFormat format : ReportFormat.values()) {
       files.add(
           verifyFile(
-              directory.resolve(format.getFileName()),
-              "",
-              result.reportBuildVersion(),
-              () -> format.renderReport(report)));
+              directory.resolve(format.getFileName()), "", () -> format.renderReport(report)));
     }
     return Verification.combine(files);
   }
 
-  /**
-   * No build renders the reports of formats 1 to 7 any more. Those of format 7 must state the
-   * stored verdict, and no yes unless one is stored. The rest of their content stays unchecked.
-   */
   static Verification verifyLegacyReports(LegacyCampaign campaign) throws IOException {
-    JsonNode stored = campaign.document();
-    boolean hasYes =
-        stored.path("profiles").findValuesAsText("answer").contains(Answer.YES.getLabel());
+    return verifyOtherBuildsReports(campaign.directory(), campaign.document());
+  }
+
+  private static Verification verifyOtherBuildsReports(Path directory, JsonNode stored)
+      throws IOException {
     List<Verification> files = new ArrayList<>();
     for (ReportFormat format : ReportFormat.values()) {
-      Path file = campaign.directory().resolve(format.getFileName());
-      if (!Files.exists(file)) {
-        continue;
+      Path file = directory.resolve(format.getFileName());
+      if (Files.exists(file)) {
+        files.add(
+            verifyOtherBuildsFile(
+                file,
+                "",
+                stored.path("format_version").asInt(),
+                content -> new ReleasedReport(format, content).matchesCampaign(stored)));
       }
-      boolean contradicts = false;
-      if (stored.path("format_version").asInt() == LegacyImporter.LAST_FORMAT_VERSION
-          && PROSE_FORMATS.contains(format)) {
-        String text = Files.readString(file, ISO_8859_1);
-        contradicts =
-            !text.contains("Verdict: " + stored.path("verdict").asText())
-                || (!hasYes && LEGACY_YES.matcher(text).find());
-      }
-      files.add(
-          contradicts
-              ? Verification.ofProblem(
-                  format.getFileName()
-                      + " states another verdict or answer than the recordings give")
-              : Verification.UNCHECKED_REPORT);
     }
     return Verification.combine(files);
   }
 
-  private static Verification verifyFile(
-      Path file, String prefix, String writerBuild, Renderer renderer) throws IOException {
+  /** No pattern describes the reports of formats 1 to 6. */
+  private static Verification verifyOtherBuildsFile(
+      Path file, String prefix, int formatVersion, Predicate<String> statesResult)
+      throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return Verification.ofProblem(prefix + file.getFileName() + " is not a regular file");
+    }
+    Optional<Boolean> unchanged = ReportChecksums.checkReport(file);
+    if (unchanged.isPresent()) {
+      return unchanged.get()
+          ? Verification.UNCHECKED_REPORT
+          : Verification.ofProblem(
+              prefix
+                  + file.getFileName()
+                  + " differs from its digest in "
+                  + ReportChecksums.FILE_NAME);
+    }
+    return formatVersion < LegacyImporter.LAST_FORMAT_VERSION
+            || statesResult.test(Files.readString(file, ISO_8859_1))
+        ? Verification.UNCHECKED_REPORT
+        : Verification.ofProblem(
+            prefix
+                + file.getFileName()
+                + " states another verdict, answer or count than the recordings give");
+  }
+
+  private static Verification verifyFile(Path file, String prefix, Renderer renderer)
+      throws IOException {
     if (!Files.exists(file)) {
       return Verification.EMPTY;
-    }
-    if (!writerBuild.equals(BuildInfo.getVersion())) {
-      return Verification.UNCHECKED_REPORT;
     }
     return Files.isRegularFile(file)
             && normalizeReport(Files.readAllBytes(file))

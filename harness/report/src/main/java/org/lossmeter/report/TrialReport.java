@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.result.TrialResult;
@@ -22,8 +23,10 @@ public final class TrialReport {
   }
 
   public static void writeHtml(Path trialDirectory, TrialResult result) throws IOException {
+    ReportChecksums.deleteChecksums(trialDirectory);
     DurableFiles.replace(
         trialDirectory.resolve(TrialFiles.REPORT),
         HtmlRenderer.renderTrial(trialDirectory, result).getBytes(UTF_8));
+    ReportChecksums.writeChecksums(trialDirectory, List.of(TrialFiles.REPORT));
   }
 }

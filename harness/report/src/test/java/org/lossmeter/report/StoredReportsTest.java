@@ -88,6 +88,24 @@ class StoredReportsTest {
     assertThat(verifyCampaign().problems()).containsExactly(Verification.TOTALS_PROBLEM);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"report.html", "report.csv", "junit.xml", "trials/attempt-1/report.html"})
+  void anyEditOfAnotherBuildsReportFails(String fileName, @TempDir Path directory)
+      throws IOException {
+    campaign = new SyntheticCampaign(directory, 2);
+    campaign.buildVersion = OTHER_BUILD;
+    writeLoss();
+    replaceReportBuild(campaign.directory.resolve(CampaignFiles.CAMPAIGN_JSON));
+    Path file = campaign.directory.resolve(fileName);
+
+    Files.writeString(file, Files.readString(file) + FALSE_REPORT);
+
+    assertThat(verifyCampaign().problems())
+        .singleElement()
+        .asString()
+        .endsWith(file.getFileName() + " differs from its digest in reports.sha256");
+  }
+
   @Test
   void editedBuildVersionDoesNotHideAReplacedReport() throws IOException {
     Files.writeString(campaign.directory.resolve("report.html"), FALSE_REPORT);

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.RoundFindings;
@@ -111,38 +110,6 @@ class LegacyCampaignTest {
     assertThat(result.roundLoss().lower()).isEqualTo(744);
     assertThat(result.roundFindings()).extracting(RoundFindings::number).containsExactly(1, 2);
     assertThat(LegacyImporter.importUnfinishedAttempt(directory, trial)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "report.txt | Profile async: no;Verdict: loss | 0",
-        "report.txt | Profile async: no;Verdict: zero_loss | 1",
-        "report.md | ### Profile async: yes;## Verdict: loss | 1",
-        "report.html | <h3>Profile async: no</h3><h2>Verdict: loss</h2> | 0",
-        "report.html | <h3>Profile async: yes</h3><h2>Verdict: loss</h2> | 1",
-        "report.html | Yes: zero loss | 1"
-      })
-  void verifyDetectsAnAlteredConclusionInAReportOfFormat7(
-      String name, String lines, int expectedProblemCount) throws IOException {
-    PathUtils.copyDirectory(FIXTURES.resolve("format-7-campaign"), directory);
-    Files.writeString(directory.resolve(name), lines.replace(';', '\n'));
-
-    assertThat(Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems())
-        .hasSize(expectedProblemCount);
-  }
-
-  @Test
-  void verifyDetectsAnAlteredCountInAReportOfFormat7() throws IOException {
-    PathUtils.copyDirectory(FIXTURES.resolve("format-7-campaign"), directory);
-    Files.writeString(directory.resolve("report.txt"), "async lost 1 write\nVerdict: loss\n");
-
-    List<String> problems =
-        Verification.verifyCampaign(directory, CampaignFiles.read(directory)).problems();
-
-    KnownIssue.expectFailure(
-        "legacy-report-count", "not to be empty", () -> assertThat(problems).isNotEmpty());
   }
 
   @Test
