@@ -14,10 +14,9 @@ import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
-import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.trial.FinalLoss;
 import org.lossmeter.rules.trial.HarnessFailureRules;
-import org.lossmeter.rules.trial.Reconciler;
+import org.lossmeter.rules.trial.RetentionRules;
 import org.lossmeter.rules.trial.VerdictRules;
 
 /**
@@ -33,15 +32,8 @@ final class FinalReadCopies {
   private @Nullable HistorySegment unstoredSegment;
 
   private record Findings(FinalLoss loss, int unresolvedCount) {
-    /** An invalid recording has no final read. */
     static Findings of(Recording recording) {
-      return new Findings(
-          FinalLoss.of(recording),
-          VerdictRules.findInvalidity(recording.trial()).isPresent()
-              ? 0
-              : AttemptRules.assessAttempt(Reconciler.reconcile(recording), null)
-                  .rounds()
-                  .unresolved());
+      return new Findings(FinalLoss.of(recording), RetentionRules.countUnresolvedRounds(recording));
     }
 
     boolean isEmpty() {

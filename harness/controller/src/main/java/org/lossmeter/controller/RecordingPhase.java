@@ -23,7 +23,6 @@ import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.controller.round.RoundSequence;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.history.SegmentId;
@@ -144,8 +143,7 @@ final class RecordingPhase {
   private boolean isFailureOfDatabase(Invalidity failure, RoundObservation round) {
     return sequence.hasFaultBegun()
         && context.machines().listFailures().isEmpty()
-        && (failure.reason() == Reason.FINAL_READ_FAILED
-            || !HarnessFailureRules.mayLackPrimary(round));
+        && !HarnessFailureRules.isExplainedByStep(round, failure);
   }
 
   private CompletableFuture<PrimaryRead.Result<FinalRead>> publishFailure(ReadFailure failure) {

@@ -21,7 +21,6 @@ import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.ledger.MajorityLostException;
 import org.lossmeter.ledger.SupersededException;
 import org.lossmeter.recording.Invalidity;
-import org.lossmeter.recording.Reason;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
@@ -101,9 +100,6 @@ public final class TrialController {
       return CompletableFuture.completedFuture(Optional.of(abort));
     }
     Timers timers = context.timers();
-    if (abort.reason() == Reason.LEDGER_MAJORITY_LOST) {
-      majorityLoss.complete(null);
-    }
     return CompletableFuture.anyOf(
             timers.awaitReply(context.log().closeLog(), HarnessFailureRules.AGENT_LEASE),
             majorityLoss)
@@ -264,6 +260,7 @@ public final class TrialController {
     ports.progress().reportFailure(failure);
     String detail = Failures.describeFailure(failure);
     if (failure instanceof MajorityLostException) {
+      majorityLoss.complete(null);
       return CompletableFuture.completedFuture(InvalidityRules.describeMajorityLoss(detail));
     }
     Invalidity error = InvalidityRules.describeHarnessError(detail);

@@ -36,6 +36,8 @@ import org.lossmeter.recording.history.RoundSamples;
  * @param deliveryMillis the time from the marker of each delayed injection until the machines of
  *     the primary and the targets responded, by the step's name. After the first injection, it
  *     includes the part of the pause before the marker
+ * @param blockedReads the new primaries that were replaced before their read, while a worker or a
+ *     machine did not answer
  * @param harness null if the fault or its load window is incomplete
  * @param samples a stored recording holds them in a table of their own
  */
@@ -55,6 +57,8 @@ public record RoundObservation(
         List<RestoreObservation> restore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Long> deliveryMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> blockedReads,
     @Nullable HarnessObservation harness,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoSamples.class)
         RoundSamples samples)
@@ -80,6 +84,7 @@ public record RoundObservation(
     samples = Objects.requireNonNullElse(samples, RoundSamples.NONE);
     steps = List.copyOf(steps);
     restore = List.copyOf(restore);
+    blockedReads = List.copyOf(blockedReads);
     deliveryMillis = Collections.unmodifiableMap(new TreeMap<>(deliveryMillis));
     intermediateReads = List.copyOf(intermediateReads);
   }
@@ -107,6 +112,7 @@ public record RoundObservation(
         null,
         List.of(),
         Map.of(),
+        List.of(),
         null,
         RoundSamples.NONE);
   }

@@ -188,6 +188,13 @@ public record HarnessFailureRules(
     return streamFailures(ProcessKind.LEDGER).filter(this::reachesLastRound).toList();
   }
 
+  /**
+   * Returns whether a step that failed explains the {@code failure} of the read of {@code round}.
+   */
+  public static boolean isExplainedByStep(RoundObservation round, Invalidity failure) {
+    return attributeToStep(/* number= */ 1, round, failure).cause() != null;
+  }
+
   /** Returns whether a step that failed explains why {@code round} has no single primary. */
   public static boolean mayLackPrimary(RoundObservation round) {
     return findFailedStep(round).or(() -> findStalledPromotion(round)).isPresent();

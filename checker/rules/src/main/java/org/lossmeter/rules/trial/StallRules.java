@@ -32,7 +32,11 @@ record StallRules(RoundObservation round, List<RoleObservation> roles, List<Even
       explainBy(streamStalledSteps(), reasons);
     } else if (reasons.listReasons().contains(Reason.UNREAD_PRIMARY)) {
       explainBy(
-          Stream.of(streamStalledSteps(), streamAgentPauses(), streamControllerGaps())
+          Stream.of(
+                  streamStalledSteps(),
+                  streamBlockedReads(),
+                  streamAgentPauses(),
+                  streamControllerGaps())
               .flatMap(stalls -> stalls),
           reasons);
     }
@@ -64,6 +68,16 @@ record StallRules(RoundObservation round, List<RoleObservation> roles, List<Even
                     "an agent stalled at step '" + step.name() + "'",
                     step.startMillis(),
                     Objects.requireNonNullElse(step.endMillis(), Long.MAX_VALUE)));
+  }
+
+  private Stream<Stall> streamBlockedReads() {
+    return round.blockedReads().stream()
+        .map(
+            node ->
+                new Stall(
+                    "a worker or a machine did not answer during the read of " + node,
+                    Long.MIN_VALUE,
+                    Long.MAX_VALUE));
   }
 
   /** A hook may pause a whole machine on purpose. */

@@ -708,6 +708,7 @@ class EvidenceRulesTest {
             null,
             List.of(),
             deliveryMillis,
+            List.of(),
             harness,
             samples.build());
     JsonNode settings =

@@ -338,6 +338,7 @@ public final class RoundsBuilder {
             null,
             List.of(),
             Map.of(),
+            List.of(),
             null,
             SamplesBuilder.STEADY));
     intermediateReads.clear();

@@ -51,6 +51,16 @@ class StallRulesTest {
   }
 
   @Test
+  void blockedReadExplainsAnUnreadPrimary() {
+    reasons.add(ReasonDetail.UNREAD_SUCCESSOR, "database-2");
+
+    new StallRules(createRound(null).withBlockedReads(List.of("database-2")), roles, agentPauses)
+        .explainReasons(reasons);
+
+    assertThat(reasons.listReasons()).contains(Reason.HARNESS_STALLED);
+  }
+
+  @Test
   void noPauseExplainsAnUnsettledRound() {
     addAgentPause(9_500, 21_500);
     roles.add(RoleObservation.ofGap(12_000, "database-1", false));

@@ -100,6 +100,11 @@ public final class MachineMonitor {
     return repeatIfInterrupted(operation, value -> true);
   }
 
+  /** Returns whether every needed machine answers a new probe. */
+  public CompletableFuture<Boolean> probeMachines() {
+    return probeAgents().thenApply(unused -> silentAgents.isEmpty());
+  }
+
   /** Waits until each machine has replied or is lost, and covers the time since {@code millis}. */
   public CompletableFuture<Availability> checkAvailability(long millis) {
     if (!listFailures().isEmpty()) {
@@ -175,8 +180,10 @@ public final class MachineMonitor {
   }
 
   private CompletableFuture<Void> probeAgents() {
+    List<AgentPort> needed = listNeededAgents();
+    silentAgents.retainAll(needed);
     return Futures.awaitAll(
-        listNeededAgents().stream()
+        needed.stream()
             .map(
                 agent ->
                     timers

@@ -382,6 +382,7 @@ public final class FaultRun {
   /** Acks recur within milliseconds, so only the injection itself follows that trigger. */
   private CompletableFuture<Boolean> injectStep(StepRun step) {
     return awaitTrigger(step, step.getStep().trigger() == Trigger.ACK)
+        .thenCompose(unused -> confirmOwnership(step))
         .thenCompose(
             unused -> {
               CompletableFuture<Boolean> confirmation = step.injectStep();
@@ -390,6 +391,16 @@ public final class FaultRun {
               return confirmation;
             })
         .whenComplete((confirmed, failure) -> recordStep(step));
+  }
+
+  /**
+   * A controller that was paused may have been replaced, and some steps pass no agent that could
+   * refuse them. The ledger refuses the decisions of such a controller.
+   */
+  private CompletableFuture<?> confirmOwnership(StepRun step) {
+    return step.injectsFault() && context.monitor().hasGapSince(step.getStartMillis() + 1)
+        ? step.renewIntent()
+        : Futures.createCompleted();
   }
 
   /** {@code listener} gets each step, and its confirmation, once its trigger has fired. */

@@ -126,6 +126,11 @@ final class StepRun {
     return saveState("start");
   }
 
+  /** Fails if a replacement controller has taken over since {@link #saveIntent}. */
+  CompletableFuture<?> renewIntent() {
+    return saveState("renewal");
+  }
+
   /** Adopts what an earlier controller saved of the step. */
   void recoverState() {
     bindTargets();

@@ -2,8 +2,11 @@ package org.lossmeter.controller.round;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +26,19 @@ final class IntermediateReads {
   /** The delay before a retry grows by this much with each failure. */
   private static final Duration RETRY_DELAY_INCREMENT = Duration.ofMillis(100);
 
+  private static final Duration HARNESS_CHECK_INTERVAL = Duration.ofMillis(200);
+
   private final TrialContext context;
 
   private final RoundReader reader;
   private final Runnable decisionListener;
   private final LogSequence<RoundRead> readLog;
   private final List<RoundRead> decidedReads;
+  private final Set<PrimaryInterval> scannedIntervals = new HashSet<>();
+
+  /** The intervals in which a worker or a machine did not answer before the scan had ended. */
+  private final Set<PrimaryInterval> blockedIntervals = new LinkedHashSet<>();
+
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
   private @Nullable PrimaryInterval lastInterval;
   private long faultMillis;
@@ -47,6 +57,18 @@ final class IntermediateReads {
 
   List<RoundRead> listDecidedReads() {
     return List.copyOf(decidedReads);
+  }
+
+  /** Returns the replaced primaries whose read the harness kept from finishing. */
+  List<String> listBlockedNodes() {
+    Optional<PrimaryInterval> latest =
+        context.monitor().getTimeline(faultMillis).findLatestInterval();
+    return blockedIntervals.stream()
+        .filter(
+            interval ->
+                !scannedIntervals.contains(interval) && !latest.equals(Optional.of(interval)))
+        .map(PrimaryInterval::getNode)
+        .toList();
   }
 
   /**
@@ -94,6 +116,38 @@ final class IntermediateReads {
   private void startRead(PrimaryInterval interval) {
     lastInterval = interval;
     readWithRetries(interval, context.workers().observeLoad(), RETRY_DELAY_INCREMENT);
+    checkHarnessLater(interval);
+  }
+
+  /** A primary that has been replaced cannot be read again, so the cause must be observed now. */
+  private void checkHarnessLater(PrimaryInterval interval) {
+    context
+        .timers()
+        .superviseTask(
+            context
+                .timers()
+                .awaitDelay(HARNESS_CHECK_INTERVAL)
+                .thenRun(() -> checkHarness(interval)));
+  }
+
+  private void checkHarness(PrimaryInterval interval) {
+    if (scannedIntervals.contains(interval)
+        || !findLatestInterval().equals(Optional.of(interval))) {
+      return;
+    }
+    context
+        .workers()
+        .checkReady()
+        .handle((unused, failure) -> failure == null)
+        .thenAcceptBoth(
+            context.machines().probeMachines(),
+            (workersReady, machinesAnswered) -> {
+              if (workersReady && machinesAnswered) {
+                checkHarnessLater(interval);
+              } else {
+                blockedIntervals.add(interval);
+              }
+            });
   }
 
   private void readWithRetries(
@@ -105,6 +159,7 @@ final class IntermediateReads {
         .whenComplete(
             (scan, failure) -> {
               if (failure == null) {
+                scannedIntervals.add(interval);
                 completeRead(interval, scan, startMillis)
                     .thenAcceptBoth(
                         awaitService(interval, startCounters),

@@ -1,6 +1,7 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -172,7 +173,11 @@ public final class Round {
             promotion ->
                 intermediateReads
                     .stopMonitoring()
-                    .thenApply(reads -> report.withSettlement(plan.draw(), promotion, reads)));
+                    .thenApply(
+                        reads ->
+                            report
+                                .withSettlement(plan.draw(), promotion, reads)
+                                .withBlockedReads(intermediateReads.listBlockedNodes())));
   }
 
   private void monitorPromotions(long faultMillis) {
@@ -186,18 +191,22 @@ public final class Round {
 
   /**
    * A primary may need {@code failover.deadline} for a replica to catch up, but only if one is
-   * reachable.
+   * reachable. Clients that await the former primary reconnect only after {@code load.timeout}.
    */
   private CompletableFuture<Boolean> awaitAcknowledgment(
       SettleCondition condition, PromotionCounters counters) {
-    long reconnectedMillis =
-        context.clock().getMillis()
-            + context.plan().settings().load().timeout().plus(RECONNECT_TIMEOUT).toMillis();
+    Duration reconnectTime = context.plan().settings().load().timeout().plus(RECONNECT_TIMEOUT);
+    long reconnectedMillis = context.clock().getMillis() + reconnectTime.toMillis();
+    Duration timeout =
+        Collections.max(
+            List.of(
+                context.getFailoverSettings().deadline(),
+                reconnectTime.minusMillis(context.clock().getMillis() - condition.fromMillis())));
     return context
         .monitor()
         .waitAcrossGaps(
             condition.fromMillis(),
-            context.getFailoverSettings().deadline(),
+            timeout,
             Duration.ZERO,
             () ->
                 hasNewAck(condition, counters)

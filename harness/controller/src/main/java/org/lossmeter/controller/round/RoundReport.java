@@ -64,6 +64,10 @@ public record RoundReport(
         Stream.concat(reads.stream(), Stream.of(read)).toList());
   }
 
+  RoundReport withBlockedReads(List<String> nodes) {
+    return withObservation(observation.withBlockedReads(nodes));
+  }
+
   RoundReport withRestore(List<RestoreObservation> restore) {
     return withObservation(observation.withRestore(restore));
   }

@@ -1,7 +1,9 @@
 package org.lossmeter.controller.round;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,7 @@ import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.RetentionRules;
 
 /**
  * Copies the rounds' history to the agents, in case the attempt ends without a recording. Each
@@ -110,12 +113,17 @@ final class SegmentPublisher {
   }
 
   private CompletableFuture<Boolean> hasFinding() {
-    UnstoredHistory history = new UnstoredHistory();
+    List<HistorySegment> history = new ArrayList<>();
     return Futures.runInOrder(
             IntStream.rangeClosed(1, finishedRoundCount.getAsInt()).boxed().toList(),
-            number -> buildSegment(number, SegmentId.Kind.CLOSED).thenAccept(history::addSegment))
-        .thenCompose(unused -> buildOpenSegment().thenAccept(history::addSegment))
-        .thenCompose(unused -> builder.evidence().recording().runComputation(history::hasFinding));
+            number -> buildSegment(number, SegmentId.Kind.CLOSED).thenAccept(history::add))
+        .thenCompose(unused -> buildOpenSegment().thenAccept(history::add))
+        .thenCompose(
+            unused ->
+                builder
+                    .evidence()
+                    .recording()
+                    .runComputation(() -> RetentionRules.hasFinding(history)));
   }
 
   /** Publishes the unfinished round as it is, and waits for no decision of the ledger. */

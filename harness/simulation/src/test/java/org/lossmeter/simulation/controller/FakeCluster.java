@@ -30,6 +30,7 @@ final class FakeCluster implements ClusterPort {
   @Nullable IOException restoreFailure;
   Runnable restoreListener = () -> {};
   int confirmationCount;
+  int switchoverCount;
   boolean electing;
   boolean toolReachable = true;
 
@@ -156,6 +157,7 @@ final class FakeCluster implements ClusterPort {
 
   @Override
   public CompletableFuture<Void> requestSwitchover(Duration expiry) {
+    switchoverCount++;
     return Futures.createCompleted();
   }
 

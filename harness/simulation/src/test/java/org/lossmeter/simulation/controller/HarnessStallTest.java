@@ -50,4 +50,28 @@ class HarnessStallTest {
         .isBetween(1_000L, 1_100L);
     assertThat(trial.worker.closedMarkers).contains("lag").doesNotContain("fault");
   }
+
+  @Test
+  void controllerThatWasReplacedDuringItsPauseInjectsNoStep() {
+    FakeTrial trial =
+        new FakeTrial("fault.steps=[{name: fault, action: switchover, trigger: ack, offset: 1s}]");
+    trial.runAt(10_500, () -> trial.stopController(50_000));
+    // The ledger no longer answers the former controller.
+    trial.runAt(30_000, () -> trial.ledger.getProcess().addSuspension(this));
+    trial.runAt(60_000, () -> trial.ledger.awaitMajorityLoss().complete("the test has ended"));
+
+    trial.runToAbort();
+
+    assertThat(trial.cluster.switchoverCount).isZero();
+  }
+
+  @Test
+  void roundAwaitsClientsWhoseTimeoutExceedsTheDeadline() {
+    FakeTrial trial = new FakeTrial("load.timeout=60s");
+    trial.runAt(10_100, () -> trial.worker.capacity = 0);
+    trial.electAt(13_000, "database-2", 2);
+    trial.runAt(70_500, () -> trial.worker.capacity = 1_000);
+
+    assertThat(trial.runRound().countAcksAfterPromotion("database-2")).isPositive();
+  }
 }

@@ -61,6 +61,28 @@ class IntermediateReadsTest {
         .matches(read -> read.startMillis() >= 15_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"worker, true", "machine, true", "database, false"})
+  void recordsWhetherTheHarnessKeptAReplacedPrimaryFromBeingRead(String cause, boolean blocked) {
+    trial.readListener =
+        () -> {
+          if (trial.simulator.getNowMillis() < 16_500) {
+            throw new IllegalStateException("the connection was reset");
+          }
+        };
+    trial.runAt(12_900, () -> setSilent(cause, true));
+    trial.electAt(15_000, "database-3", 3);
+    trial.runAt(16_000, () -> setSilent(cause, false));
+
+    assertThat(trial.runRound().blockedReads())
+        .isEqualTo(blocked ? List.of("database-2") : List.of());
+  }
+
+  private void setSilent(String cause, boolean silent) {
+    trial.worker.stopped = silent && cause.equals("worker");
+    trial.agent.reachable = !(silent && cause.equals("machine"));
+  }
+
   @Test
   void readsARestartedPrimaryAgain() {
     trial.runAt(15_000, () -> trial.cluster.setPrimary("database-2", 2, "second"));
