@@ -35,6 +35,9 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
   private final SqlSessionPool pool;
   private final ClusterChecks checks;
 
+  /** The client of one connection: its {@code host:port} for the server, and its own port. */
+  private record Route(String peer, int localPort) {}
+
   AttachedMysqlAdmin(AdapterContext context, Flavor flavor) {
     this(context, flavor, /* sharesPool= */ false);
   }
@@ -121,7 +124,10 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
     checks.prepareFinalRead(node, timeout);
   }
 
-  /** A restricted applier without the DROP privilege would stop all replication of its node. */
+  /**
+   * A restricted applier without the DROP privilege would stop all replication of its node. So
+   * would a row that arrives after the DROP, so the tables stay while a node may still send one.
+   */
   @Override
   public void deleteProbeData(String primary) throws IOException {
     if (flavor instanceof MysqlFlavor) {
@@ -129,6 +135,17 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
         if (hasRestrictedApplier(node)) {
           throw new IOException(node + " has a PRIVILEGE_CHECKS_USER, which needs DROP first");
         }
+      }
+    }
+    UnreplicatedTransactions transactions = new UnreplicatedTransactions(pool, flavor, primary);
+    for (String node : checks.listNodes()) {
+      if (!node.equals(primary) && transactions.mayExistOn(node)) {
+        String table = ProbeTable.forAttempt(plan.attemptId()).name();
+        pool.runUpdate(
+            primary, CREATE_TIMEOUT, session -> session.executeStatement("TRUNCATE " + table));
+        throw new IOException(
+            "%s was emptied, but must exist until %s is a replica again, because that node may still send rows for it"
+                .formatted(table, node));
       }
     }
     pool.runUpdate(
@@ -203,6 +220,9 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
                   new AttachedNodeCheck(plan, flavor, node, session, variables)
                       .checkNode(channels)));
     }
+    if (plan.settings().database().endpoint() != null) {
+      checkEndpointBlocking(primary);
+    }
     return filters;
   }
 
@@ -213,15 +233,48 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
     if (!blocking.isPossible()) {
       return;
     }
+    Route route = queryRoute(context, node);
+    new HostBlocking(node, variables, route.peer()).refuseProxy(route.localPort());
+  }
+
+  /** The endpoint leads to {@code primary} now, and to any other node after a failover. */
+  private void checkEndpointBlocking(String primary) throws IOException {
+    List<HostBlocking> blockingNodes = new ArrayList<>();
+    for (String node : checks.listNodes()) {
+      HostBlocking blocking = new HostBlocking(node, checks.queryVariables(node), "");
+      if (blocking.isPossible()) {
+        blockingNodes.add(blocking);
+      }
+    }
+    if (blockingNodes.isEmpty()) {
+      return;
+    }
+    AdapterContext routed = context.routeLoad();
+    try {
+      Route route = queryRoute(routed, primary);
+      String primaryHost = plan.getProcess(primary).address().host();
+      for (HostBlocking blocking : blockingNodes) {
+        boolean sameHost = plan.getProcess(blocking.node()).address().host().equals(primaryHost);
+        blocking.withEndpointPeer(route.peer(), sameHost).refuseProxy(route.localPort());
+      }
+    } finally {
+      routed.dialer().close();
+    }
+  }
+
+  /** Opens a connection to the address that {@code node} has in {@code routeContext}. */
+  private Route queryRoute(AdapterContext routeContext, String node) throws IOException {
     pool.closeIdleConnections();
-    MysqlConnector connector = MysqlConnector.forReads(context);
+    MysqlConnector connector = MysqlConnector.forReads(routeContext);
     AbortiveSocket socket = new AbortiveSocket(STATUS_TIMEOUT);
     try (Connection connection =
         socket.openConnection(() -> connector.openUnlimitedConnection(node, STATUS_TIMEOUT))) {
-      new HostBlocking(node, variables, HostBlocking.queryPeer(new SqlSession(connection)))
-          .refuseProxy(socket.getLocalPort());
+      return new Route(HostBlocking.queryPeer(new SqlSession(connection)), socket.getLocalPort());
     } catch (SQLException e) {
-      throw new IOException(node + ": " + e.getMessage(), e);
+      throw new IOException(
+          "%s at %s: %s"
+              .formatted(node, routeContext.plan().getProcess(node).address(), e.getMessage()),
+          e);
     }
   }
 

@@ -73,12 +73,12 @@ record AttachedNodeCheck(
     return filters;
   }
 
-  /** Any node may have to serve every client. Behind an endpoint, a pooler may share sessions. */
+  /**
+   * Any node may have to serve every client. No pooler can share their sessions, because each holds
+   * a named lock.
+   */
   private void checkConnectionLimits() throws SQLException, PermanentSetupException {
     LoadSettings load = plan.settings().load();
-    if (plan.settings().database().endpoint() != null) {
-      return;
-    }
     long ownCount =
         load.clients() / load.clientsPerConnection()
             + load.applicationClients()

@@ -92,6 +92,13 @@ final class ClusterChecks implements AutoCloseable {
   }
 
   SemiSyncRules queryRules(String primary) throws IOException {
+    SemiSyncRules rules = queryCurrentRules(primary);
+    return isAttached() && plan.settings().failover().toggleSemiSync()
+        ? rules.copySourceFlag(primary)
+        : rules;
+  }
+
+  private SemiSyncRules queryCurrentRules(String primary) throws IOException {
     Map<String, ServerVariables> variables = new TreeMap<>();
     for (String node : listNodes()) {
       variables.put(node, queryVariables(node));
@@ -152,7 +159,7 @@ final class ClusterChecks implements AutoCloseable {
       return List.of();
     }
     if (disabledFlags.get() == null) {
-      disabledFlags.compareAndSet(null, queryRules(node).listDisabledFlags());
+      disabledFlags.compareAndSet(null, queryCurrentRules(node).listDisabledFlags());
     }
     return Objects.requireNonNull(disabledFlags.get());
   }

@@ -33,6 +33,17 @@ record HostBlocking(String node, ServerVariables variables, String peer) {
         .isPossible();
   }
 
+  /**
+   * Returns the decision for an endpoint that another node sees as {@code endpointPeer}. A proxy on
+   * that node's machine has a loopback address only for a node on the {@code sameHost}.
+   */
+  HostBlocking withEndpointPeer(String endpointPeer, boolean sameHost) {
+    return new HostBlocking(
+        node,
+        variables,
+        sameHost ? endpointPeer : "endpoint:" + StringUtils.substringAfterLast(endpointPeer, ":"));
+  }
+
   /** The server counts errors only in its host cache, which omits the loopback address. */
   boolean isPossible() {
     return !variables.isEnabled("skip_name_resolve")

@@ -2,6 +2,7 @@ package org.lossmeter.adapters.mysql;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -219,13 +220,20 @@ abstract class MysqlFamilyAdapter
 
   @Override
   public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    return hasRecentActivity(context, node, MAX_IDLE_TIME);
+  }
+
+  @Override
+  public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
+      throws IOException {
     String sql =
-        "SELECT id FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND db = ? AND time < 60";
+        "SELECT id FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND db = ? AND time < ?";
     try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forReads(context))) {
       return pool.runQuery(
           node,
           ClusterChecks.STATUS_TIMEOUT,
-          session -> !session.queryRows(sql, NodeSchema.DATABASE).isEmpty());
+          session ->
+              !session.queryRows(sql, NodeSchema.DATABASE, maxIdleTime.toSeconds()).isEmpty());
     }
   }
 

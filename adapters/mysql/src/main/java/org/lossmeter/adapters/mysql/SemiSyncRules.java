@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.ReplicationSettings;
@@ -33,6 +34,20 @@ record SemiSyncRules(Map<String, ServerVariables> nodes, List<String> primaries)
       TrialSettings settings, Map<String, ServerVariables> nodes, String primary) {
     return new SemiSyncRules(
         nodes, settings.fault().count() > 1 ? List.copyOf(nodes.keySet()) : List.of(primary));
+  }
+
+  /**
+   * Returns the rules under a tool that gives each promoted node the source flag of {@code
+   * primary}. A node without the plugin cannot get it.
+   */
+  SemiSyncRules copySourceFlag(String primary) {
+    String flag = ServerVariables.SOURCE_ENABLED;
+    String value = getVariables(primary).isEnabled(flag) ? "ON" : "OFF";
+    Map<String, ServerVariables> promotedNodes = new TreeMap<>(nodes);
+    promotedNodes.replaceAll(
+        (node, variables) ->
+            variables.hasVariable(flag) ? variables.withValue(flag, value) : variables);
+    return new SemiSyncRules(promotedNodes, primaries);
   }
 
   ReplicationSettings deriveReplication(ReplicationSettings trialReplication) {

@@ -22,6 +22,17 @@ class HostBlockingTest {
         .hasMessageContainingAll("max_connect_errors=100", "host_cache_size to 0");
   }
 
+  @Test
+  void proxyOnThePrimarysMachineIsRefusedOnlyForOtherMachines() {
+    HostBlocking blocking = new HostBlocking("node", DEFAULTS, "");
+
+    assertThatCode(() -> blocking.withEndpointPeer("localhost:50000", true).refuseProxy(LOCAL_PORT))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(
+            () -> blocking.withEndpointPeer("localhost:50000", false).refuseProxy(LOCAL_PORT))
+        .hasMessageContaining("max_connect_errors=100");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "client.example:40000, max_connect_errors, 100",

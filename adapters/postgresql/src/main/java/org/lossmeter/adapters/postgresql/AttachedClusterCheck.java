@@ -1,13 +1,19 @@
 package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.configuration.DirectReplication;
+import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlRow;
+import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Polling;
@@ -17,9 +23,11 @@ import org.lossmeter.settings.TrialSettings;
 /**
  * Checks on every node of an attached cluster that the load will fit and replicate. Writes nothing.
  */
-record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettings settings) {
+record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, AdapterContext context) {
   /** A standby that receives no WAL for this long is stalled. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private static final String SYSTEM_ID_QUERY = "SELECT system_identifier FROM pg_control_system()";
   private static final int READ_CONNECTION_COUNT = 8;
@@ -72,17 +80,46 @@ record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettin
     }
   }
 
-  /**
-   * Each node may become the primary. Behind an endpoint, a pooler decides the load's connections.
-   */
+  /** Each node may become the primary. A pooler that shares its sessions limits them itself. */
   void checkConnectionLimits() throws IOException {
+    TrialSettings settings = context.plan().settings();
     LoadSettings load = settings.load();
     int loadCount =
-        settings.database().endpoint() == null
-            ? load.clients() / load.clientsPerConnection()
-                + load.applicationClients()
-                + load.workers()
-            : 0;
+        load.clients() / load.clientsPerConnection() + load.applicationClients() + load.workers();
+    Optional<String> shortage = findShortage(loadCount);
+    if (shortage.isPresent() && settings.database().endpoint() != null && sharesSessions()) {
+      shortage = findShortage(0);
+    }
+    if (shortage.isPresent()) {
+      throw new PermanentSetupException(shortage.get());
+    }
+  }
+
+  /**
+   * Returns false if each of two connections to the endpoint keeps a backend of its own, as behind
+   * a TCP proxy or a pooler in session mode.
+   */
+  private boolean sharesSessions() throws IOException {
+    AdapterContext routed = context.routeLoad();
+    SqlConnector connector = PostgresqlConnector.forLoad(routed);
+    try (Connection first = connector.openConnection(nodes.get(0), CONNECT_TIMEOUT);
+        Connection second = connector.openConnection(nodes.get(0), CONNECT_TIMEOUT)) {
+      List<String> pids = new ArrayList<>();
+      for (Connection connection : List.of(first, first, second, second)) {
+        pids.add(new SqlSession(connection).queryText("SELECT pg_backend_pid()"));
+      }
+      return !pids.get(0).equals(pids.get(1))
+          || pids.get(1).equals(pids.get(2))
+          || !pids.get(2).equals(pids.get(3));
+    } catch (SQLException e) {
+      throw new IOException("database.endpoint: " + e.getMessage(), e);
+    } finally {
+      routed.dialer().close();
+    }
+  }
+
+  /** Describes the first limit that leaves no room for {@code loadCount} connections. */
+  private Optional<String> findShortage(int loadCount) throws IOException {
     int requiredCount = Math.max(loadCount, READ_CONNECTION_COUNT) + STATUS_CONNECTION_COUNT;
     for (String node : nodes) {
       Map.Entry<String, Long> limit =
@@ -94,11 +131,12 @@ record AttachedClusterCheck(SqlSessionPool pool, List<String> nodes, TrialSettin
                 return Map.entry(row.getText("name"), row.getLong("free_count"));
               });
       if (limit.getValue() < requiredCount) {
-        throw new PermanentSetupException(
+        return Optional.of(
             "on %s, %s leaves %d connections, but load.clients and the read need %d"
                 .formatted(node, limit.getKey(), limit.getValue(), requiredCount));
       }
     }
+    return Optional.empty();
   }
 
   /** Throws if every standby streams, one has a standby, and {@code primary} lacks a sender. */

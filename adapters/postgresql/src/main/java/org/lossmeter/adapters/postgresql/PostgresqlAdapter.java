@@ -178,8 +178,7 @@ public final class PostgresqlAdapter
     AdapterContext context = AdapterContext.ofAttachedCluster(settings, localConfiguration);
     try (PostgresqlObserver observer = new PostgresqlObserver(context)) {
       ConfigurationInspection inspection = observer.inspectReplication();
-      AttachedClusterCheck check =
-          new AttachedClusterCheck(observer.pool, observer.nodes, settings);
+      AttachedClusterCheck check = new AttachedClusterCheck(observer.pool, observer.nodes, context);
       check.checkConnectionLimits();
       check.checkPublications();
       return inspection;
@@ -272,16 +271,24 @@ public final class PostgresqlAdapter
 
   @Override
   public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    return hasRecentActivity(context, node, MAX_IDLE_TIME);
+  }
+
+  @Override
+  public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
+      throws IOException {
     String sql =
         """
         SELECT pid FROM pg_stat_activity
         WHERE pid <> pg_backend_pid() AND backend_type = 'client backend'
           AND application_name LIKE 'lossmeter%'
-          AND coalesce(state_change, now()) > now() - interval '1 minute'
+          AND coalesce(state_change, now()) > now() - interval '1 second' * ?
         """;
     try (SqlSessionPool pool = new SqlSessionPool(PostgresqlConnector.forAdministration(context))) {
       return pool.runQuery(
-          node, PostgresqlObserver.STATUS_TIMEOUT, session -> !session.queryRows(sql).isEmpty());
+          node,
+          PostgresqlObserver.STATUS_TIMEOUT,
+          session -> !session.queryRows(sql, maxIdleTime.toSeconds()).isEmpty());
     }
   }
 

@@ -51,10 +51,12 @@ class PostgresqlObserver implements ClusterObserver, ProbeDataCleaner {
   final SqlConnector connector;
   final SqlSessionPool pool;
   final SqlWorkload workload;
+  private final AdapterContext context;
 
   private record StandbyCounts(long streaming, long synchronous) {}
 
   PostgresqlObserver(AdapterContext context) {
+    this.context = context;
     plan = context.plan();
     nodes = plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
     connector = PostgresqlConnector.forAdministration(context);
@@ -70,7 +72,7 @@ class PostgresqlObserver implements ClusterObserver, ProbeDataCleaner {
   @Override
   public void initializeCluster() throws IOException {
     String primary = findPrimary();
-    AttachedClusterCheck check = new AttachedClusterCheck(pool, nodes, plan.settings());
+    AttachedClusterCheck check = new AttachedClusterCheck(pool, nodes, context);
     check.checkConnectionLimits();
     check.checkPublications();
     check.checkCascade(primary);

@@ -130,6 +130,28 @@ class AttachedClusterCheckTest {
   }
 
   @Test
+  void connectionLimitAppliesUnlessTheEndpointSharesSessions() throws IOException {
+    String[] overrides = {"load.clients=100", "database.endpoint=" + NODE_1};
+    cluster.assertAttachRefused("max_connections leaves", login, overrides);
+
+    // Every connection reports one backend, as behind a pooler in transaction mode.
+    try (SqlSessionPool pool =
+        new SqlSessionPool(PostgresqlConnector.forAdministration(cluster.getContext()))) {
+      pool.runUpdate(
+          NODE_1,
+          TIMEOUT,
+          session ->
+              session.executeStatement(
+                  """
+        DO $$ BEGIN
+          CREATE FUNCTION public.pg_backend_pid() RETURNS int RETURN 1;
+          ALTER ROLE lossmeter SET search_path = public, pg_catalog;
+        END $$"""));
+    }
+    cluster.attachCluster(login, overrides);
+  }
+
+  @Test
   void refusesAPublicationThatWouldIncludeTheProbeTable() throws Exception {
     try (Connection connection = connectAsSuperuser()) {
       SqlSession superuser = new SqlSession(connection);

@@ -2,28 +2,40 @@ package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.lossmeter.common.Polling;
 import redis.clients.jedis.Jedis;
 
-/** Detects an attempt by its load connections, or by its controller's connection for each poll. */
+/** Detects an attempt by its load connections, or by the counter of {@link #POLL_COMMAND}. */
 final class NodeUsage {
+  /**
+   * Follows each poll of an attached node, whose connection is too short-lived to be listed. Health
+   * checks and client libraries do not send it. Redis 6.2 has no counter for a subcommand.
+   */
+  static final List<String> POLL_COMMAND = List.of("CLIENT", "GETREDIR");
+
+  private static final String POLL_STATISTICS = "cmdstat_client|getredir:";
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(1);
-  private static final int MAX_IDLE_SECONDS = 60;
-  private static final Pattern LOAD_CLIENT = Pattern.compile(" name=lossmeter-.* idle=(\\d+)");
+  private static final Pattern LOAD_CLIENT =
+      Pattern.compile(" name=lossmeter-[0-9a-f]{16} .* idle=(\\d+)");
 
   private NodeUsage() {}
 
-  static boolean isInUse(Jedis jedis) throws IOException {
-    long connectionCount = countConnections(jedis);
-    return Polling.waitUntil(QUIET_PERIOD, () -> countConnections(jedis) != connectionCount)
+  static boolean isInUse(Jedis jedis, Duration maxIdleTime) throws IOException {
+    List<String> statistics = queryPollStatistics(jedis);
+    return Polling.waitUntil(QUIET_PERIOD, () -> !queryPollStatistics(jedis).equals(statistics))
         || LOAD_CLIENT
             .matcher(jedis.clientList())
             .results()
-            .anyMatch(client -> Long.parseLong(client.group(1)) < MAX_IDLE_SECONDS);
+            .anyMatch(client -> Long.parseLong(client.group(1)) < maxIdleTime.toSeconds());
   }
 
-  private static long countConnections(Jedis jedis) throws IOException {
-    return ServerInfo.parseReply(jedis.info()).getNumber("total_connections_received");
+  private static List<String> queryPollStatistics(Jedis jedis) {
+    return jedis
+        .info("commandstats")
+        .lines()
+        .filter(line -> line.startsWith(POLL_STATISTICS))
+        .toList();
   }
 }

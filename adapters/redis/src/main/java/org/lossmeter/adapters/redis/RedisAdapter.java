@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -200,8 +201,15 @@ public class RedisAdapter
 
   @Override
   public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
+    return hasRecentActivity(context, node, MAX_IDLE_TIME);
+  }
+
+  @Override
+  public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
+      throws IOException {
     return new RedisConnector(context)
-        .runQuery(node, RedisConnector.STATUS_TIMEOUT, NodeUsage::isInUse);
+        .runQuery(
+            node, RedisConnector.STATUS_TIMEOUT, jedis -> NodeUsage.isInUse(jedis, maxIdleTime));
   }
 
   @Override

@@ -119,6 +119,28 @@ final class RedisConnector {
         BuilderFactory.STRING.build(queryInOneRoundTrip(node, List.of(List.of("INFO"))).get(0)));
   }
 
+  /** Like {@link #queryInfo}, and lets other runs see the poll of an attached node. */
+  ServerInfo pollInfo(String node) throws IOException {
+    if (context.plan().settings().database().cluster() == null) {
+      return queryInfo(node);
+    }
+    List<List<String>> commands =
+        List.of(
+            List.of("AUTH", login.user(), login.password()),
+            List.of("INFO"),
+            NodeUsage.POLL_COMMAND);
+    return ServerInfo.parseReply(
+        runWithoutLogin(
+            node,
+            STATUS_TIMEOUT,
+            (jedis, socket) -> {
+              // The last command may be denied, which the server counts too.
+              List<Response<Object>> responses = sendPipeline(jedis, commands);
+              responses.get(0).get();
+              return BuilderFactory.STRING.build(responses.get(1).get());
+            }));
+  }
+
   /** {@code timeout} limits the connect and each reply. */
   <T> T runQuery(String process, Duration timeout, Query<T> query) throws IOException {
     return runWithoutLogin(
@@ -201,6 +223,10 @@ final class RedisConnector {
 
   /** Sends {@code commands} in one write, returns their replies and throws at the first error. */
   static List<Object> runPipeline(Jedis jedis, List<List<String>> commands) {
+    return sendPipeline(jedis, commands).stream().map(Response::get).toList();
+  }
+
+  private static List<Response<Object>> sendPipeline(Jedis jedis, List<List<String>> commands) {
     List<Response<Object>> responses = new ArrayList<>();
     try (Pipeline pipeline = jedis.pipelined()) {
       for (List<String> command : commands) {
@@ -210,6 +236,6 @@ final class RedisConnector {
                 command.stream().skip(1).toArray(String[]::new)));
       }
     }
-    return responses.stream().map(Response::get).toList();
+    return responses;
   }
 }

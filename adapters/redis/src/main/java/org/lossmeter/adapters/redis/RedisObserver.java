@@ -90,7 +90,7 @@ class RedisObserver implements ClusterObserver, ProbeDataCleaner {
 
   @Override
   public NodeStatus getStatus(String node) throws IOException {
-    ServerInfo info = connector.queryInfo(node);
+    ServerInfo info = connector.pollInfo(node);
     if (info.getText("role").equals("master") && !info.isPrimary()) {
       // As a replica's status, it would make the end of the loading look like a promotion.
       throw new IOException(node + " is a master that is loading its data");

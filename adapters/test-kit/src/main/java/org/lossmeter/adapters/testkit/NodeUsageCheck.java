@@ -31,6 +31,8 @@ public final class NodeUsageCheck {
         .until(() -> !usage.isNodeInUse(context, NODE_1) && !usage.isNodeInUse(context, NODE_2));
 
     ServerCluster.awaitReply(cluster.sendWrite(NODE_1, "value"));
+    assertThat(usage.hasRecentActivity(context, NODE_1, TIMEOUT)).isTrue();
+    assertThat(usage.hasRecentActivity(context, NODE_2, TIMEOUT)).isFalse();
     assertThat(usage.isNodeInUse(context, NODE_1)).as("a primary under load").isTrue();
 
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
