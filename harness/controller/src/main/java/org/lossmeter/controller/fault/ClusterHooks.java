@@ -19,7 +19,7 @@ import org.lossmeter.settings.action.HookedAction;
  * Runs the hooks of {@code clusters.NAME.actions} on the controller's agent, the cluster's owner.
  */
 public record ClusterHooks(TrialContext context) {
-  static final Duration TIMEOUT = Duration.ofMinutes(5);
+  public static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   CompletableFuture<Void> applyStep(BoundStep bound) {
     return runAction(bound.step().action().getLabel(), listVariables(bound), TIMEOUT);
@@ -82,13 +82,21 @@ public record ClusterHooks(TrialContext context) {
       String action, Map<String, String> variables, Duration timeout) {
     variables.put(
         "cluster", Objects.requireNonNull(context.plan().settings().database().cluster()));
-    return context
-        .timers()
-        .awaitReply(
-            context
-                .agents()
-                .getLocalAgent()
-                .runHook(AttachedCluster.ACTION_PREFIX + action, variables, timeout),
-            timeout);
+    return runHook(AttachedCluster.ACTION_PREFIX + action, variables, timeout);
+  }
+
+  /**
+   * On an attached cluster, {@code hook} starts only once this agent has proved to be the owner.
+   */
+  CompletableFuture<Void> runHook(String hook, Map<String, String> variables, Duration timeout) {
+    return new OwnerCheck(context)
+        .confirmOwner()
+        .thenCompose(
+            unused ->
+                context
+                    .timers()
+                    .awaitReply(
+                        context.agents().getLocalAgent().runHook(hook, variables, timeout),
+                        timeout));
   }
 }

@@ -103,9 +103,7 @@ final class ExternalStep {
   private CompletableFuture<Void> runHook(String hook) {
     Map<String, String> variables =
         Map.of("step", name, "targets", String.join(",", targets), "addresses", formatAddresses());
-    return context
-        .timers()
-        .awaitReply(context.agents().getLocalAgent().runHook(hook, variables, timeout), timeout);
+    return new ClusterHooks(context).runHook(hook, variables, timeout);
   }
 
   private CompletableFuture<Void> awaitConfirmation() {

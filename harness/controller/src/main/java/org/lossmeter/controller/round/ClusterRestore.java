@@ -47,7 +47,7 @@ final class ClusterRestore {
   private final ReadObservation read;
   private final String cursor;
   private final Duration timeout;
-  private final long startNanos;
+  private long startNanos;
 
   /** Null unless the cluster is an existing one. */
   private final @Nullable HookedRestore hookedRestore;
@@ -96,7 +96,8 @@ final class ClusterRestore {
    */
   CompletableFuture<Result> restoreCluster(boolean repeated) {
     CompletableFuture<LoadObservation> startCounters = context.workers().observeLoad();
-    return retryRestore(null)
+    return runRestoreHook()
+        .thenCompose(unused -> retryRestore(null))
         .exceptionallyCompose(this::saveAndFail)
         .thenCompose(unused -> context.workers().observeLoad())
         .thenCombine(startCounters, (end, start) -> repeated || hasInterruptedLoad(start, end))
@@ -104,6 +105,24 @@ final class ClusterRestore {
             loadInterrupted ->
                 Futures.runSequence(context.monitor()::probeAllNodes, this::checkPrimary)
                     .thenCompose(unused -> saveResult(loadInterrupted)));
+  }
+
+  /**
+   * Repeats only a hook that failed, because one that rebuilds a node would never let it catch up.
+   * No timeout but its own ends a running hook, and the time to catch up starts when it returns.
+   */
+  private CompletableFuture<Void> runRestoreHook() {
+    HookedRestore hooked = hookedRestore;
+    if (hooked == null) {
+      return Futures.createCompleted();
+    }
+    return context
+        .timers()
+        .callWithRetries(
+            "the restore",
+            timeout,
+            () -> prepareRestore().thenCompose(unused -> hooked.runHook(timeout)))
+        .thenRun(() -> startNanos = context.timers().getNanos());
   }
 
   /**
@@ -201,13 +220,17 @@ final class ClusterRestore {
   }
 
   private CompletableFuture<Void> attemptRestore() {
-    String primary = read.node();
+    HookedRestore hooked = hookedRestore;
+    CompletableFuture<Void> restored =
+        hooked == null
+            ? prepareRestore().thenCompose(unused -> restoreOwnNodes())
+            : checkPrimary().thenCompose(unused -> hooked.confirmReplicas());
+    return restored.thenCompose(unused -> context.cluster().confirmReplication(read.node()));
+  }
+
+  private CompletableFuture<Void> prepareRestore() {
     return checkPrimary()
-        .thenCompose(unused -> new StepInjector(context).prepareRestore(idPrefix, targets))
-        .thenCompose(
-            unused ->
-                hookedRestore == null ? restoreOwnNodes() : hookedRestore.restoreReplicas(timeout))
-        .thenCompose(unused -> context.cluster().confirmReplication(primary));
+        .thenCompose(unused -> new StepInjector(context).prepareRestore(idPrefix, targets));
   }
 
   private CompletableFuture<Void> restoreOwnNodes() {

@@ -2,6 +2,7 @@ package org.lossmeter.controller.round;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,6 @@ final class HookedRestore {
   private final TrialContext context;
   private final String primary;
   private final List<String> replicas;
-  private boolean hookSucceeded;
 
   /** What the primary had applied when the hook had succeeded. */
   private @Nullable Position target;
@@ -31,19 +31,15 @@ final class HookedRestore {
     this.replicas = replicas;
   }
 
-  /**
-   * Fails until each replica has caught up. A retry repeats only a hook that failed, because one
-   * that rebuilds a node would never let it catch up.
-   */
-  CompletableFuture<Void> restoreReplicas(Duration timeout) {
-    CompletableFuture<Void> hook =
-        hookSucceeded
-            ? Futures.createCompleted()
-            : new ClusterHooks(context)
-                .restoreNodes(replicas, primary, timeout)
-                .thenRun(() -> hookSucceeded = true);
-    return hook.thenCompose(unused -> LagSample.takeSample(context, primary))
-        .thenCompose(this::checkReplicas);
+  /** The hook gets {@code timeout} if that is longer than the timeout of any hook. */
+  CompletableFuture<Void> runHook(Duration timeout) {
+    return new ClusterHooks(context)
+        .restoreNodes(replicas, primary, Collections.max(List.of(timeout, ClusterHooks.TIMEOUT)));
+  }
+
+  /** Fails until each replica has caught up. */
+  CompletableFuture<Void> confirmReplicas() {
+    return LagSample.takeSample(context, primary).thenCompose(this::checkReplicas);
   }
 
   private CompletableFuture<Void> checkReplicas(LagSample sample) {

@@ -27,6 +27,9 @@ final class AttemptDeadline {
   /** Covers a step that waits for an operator, a hook or a server's start. */
   private static final Duration BLOCKING_STEP_ALLOWANCE = Duration.ofMinutes(5);
 
+  /** Covers the {@code heal} and {@code restore} hooks, which precede the catch-up. */
+  private static final Duration RESTORE_HOOK_ALLOWANCE = Duration.ofMinutes(15);
+
   private static final Set<Action> BLOCKING_ACTIONS =
       Set.of(Action.EXTERNAL, Action.RESTART, Action.WIPE, Action.SNAPSHOT, Action.SWITCHOVER);
 
@@ -84,11 +87,16 @@ final class AttemptDeadline {
         FIXED_ALLOWANCE
             .plus(settings.load().autoRate() ? RATE_SEARCH_ALLOWANCE : Duration.ZERO)
             .plus(restoreExtended ? RestoreLimits.MAX_EXTENSION : Duration.ZERO)
+            .plus(hasRestoreHook() ? RESTORE_HOOK_ALLOWANCE : Duration.ZERO)
             .plus(loadDuration)
             .plus(loadDuration.dividedBy(2))
             .plus(settings.load().computeOutcomeTimeout())
             .plus(failover.deadline().plus(failover.settleTime()).multipliedBy(MAX_SETTLE_COUNT));
     return phases.plus(stepTimeoutSum);
+  }
+
+  private boolean hasRestoreHook() {
+    return settings.database().cluster() != null && settings.fault().count() > 1;
   }
 
   /** Any step's effect may be held, or its condition awaited, until {@code failover.deadline}. */

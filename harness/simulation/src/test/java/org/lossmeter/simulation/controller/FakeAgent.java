@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
@@ -72,6 +73,9 @@ final class FakeAgent implements AgentPort {
   long stepReplyDelayMillis;
   long revertReplyDelayMillis;
   CompletableFuture<Void> hookExit = CompletableFuture.completedFuture(null);
+
+  /** Gets the name of each hook, and returns its exit. */
+  Function<String, CompletableFuture<Void>> hookRunner = hook -> hookExit;
 
   /** Runs after each SIGKILL. */
   Runnable killListener = () -> {};
@@ -254,7 +258,7 @@ final class FakeAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> runHook(
       String hook, Map<String, String> variables, Duration expiry) {
-    return handleRequest(() -> {}).thenCompose(unused -> hookExit);
+    return handleRequest(() -> {}).thenCompose(unused -> hookRunner.apply(hook));
   }
 
   @Override
