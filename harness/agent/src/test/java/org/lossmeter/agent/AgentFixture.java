@@ -141,6 +141,7 @@ abstract class AgentFixture {
   final void applyFault(String id, FaultStep step) {
     api.applyFault(
             ATTEMPT_ID,
+            0,
             new BoundStep(id, step, List.of(getProcess().name()), List.of("ledger-2", "ledger-3")))
         .join();
   }

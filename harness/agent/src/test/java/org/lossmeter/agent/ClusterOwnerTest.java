@@ -81,7 +81,7 @@ class ClusterOwnerTest extends AgentFixture {
                         createLogCommand("cleanup")))));
     startConfiguredAgent();
     startAttachedAttempt(api, ATTEMPT_ID, /* runsController= */ true);
-    api.runHook(ATTEMPT_ID, "fault", Map.of()).join();
+    api.runHook(ATTEMPT_ID, 0, "fault", Map.of()).join();
   }
 
   @Test
@@ -100,7 +100,7 @@ class ClusterOwnerTest extends AgentFixture {
   void stoppedAttemptRunsNoHook() {
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
 
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, "fault", Map.of())::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "fault", Map.of())::join)
         .hasMessageContaining("has been stopped");
     assertThat(hookLog).hasContent("fault\ncleanup");
   }

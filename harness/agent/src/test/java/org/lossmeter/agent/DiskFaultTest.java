@@ -67,7 +67,7 @@ class DiskFaultTest extends AgentFixture {
     assertThat(supply.hasPower(1)).isFalse();
     assertThat(supply.hasPower(2)).isTrue();
     assertThat(readState(getProcess().pid())).isEqualTo('T');
-    api.revertFaults(ATTEMPT_ID, "cancelled").join();
+    api.revertFaults(ATTEMPT_ID, 0, "cancelled").join();
     assertThat(supply.hasPower(1)).isTrue();
     awaitAcknowledgement();
 
@@ -82,7 +82,7 @@ class DiskFaultTest extends AgentFixture {
     long cutNanos = api.readPowerClock(ATTEMPT_ID).join().nanos() + 300_000_000;
     BoundStep part = new BoundStep("part", STOP, List.of(APPENDER), List.of());
 
-    api.applyFault(ATTEMPT_ID, part.withPowerRemoval(Map.of(APPENDER, cutNanos))).join();
+    api.applyFault(ATTEMPT_ID, 0, part.withPowerRemoval(Map.of(APPENDER, cutNanos))).join();
 
     PowerClock clock = api.readPowerClock(ATTEMPT_ID).join();
     assertThat(clock.lastCutNanos()).isBetween(cutNanos, clock.nanos());
@@ -192,6 +192,7 @@ class DiskFaultTest extends AgentFixture {
   private void removePower(String id) {
     api.applyFault(
             ATTEMPT_ID,
+            0,
             new BoundStep(id, STOP, List.of(APPENDER), List.of()).withPowerRemoval(Map.of()))
         .join();
   }

@@ -41,18 +41,18 @@ class HookTest extends AgentFixture {
 
   @Test
   void passesVariablesAsText() {
-    api.runHook(ATTEMPT_ID, "print", Map.of("targets", "a; $(echo b)")).join();
+    api.runHook(ATTEMPT_ID, 0, "print", Map.of("targets", "a; $(echo b)")).join();
 
     assertThat(log).hasContent("a; $(echo b)");
   }
 
   @Test
   void recordsOnlyTheReportOfARunningHook() throws IOException {
-    api.runHook(ATTEMPT_ID, "print", Map.of("step", "first", "targets", "not applied")).join();
-    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, "report", Map.of("step", "second"));
+    api.runHook(ATTEMPT_ID, 0, "print", Map.of("step", "first", "targets", "not applied")).join();
+    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, 0, "report", Map.of("step", "second"));
 
     await().until(() -> !listReportedSteps().isEmpty());
-    api.runHook(ATTEMPT_ID, "print", Map.of("step", "third", "targets", "other")).join();
+    api.runHook(ATTEMPT_ID, 0, "print", Map.of("step", "third", "targets", "other")).join();
 
     assertThat(listReportedSteps()).containsExactly("second");
     assertThat(result).isNotDone();
@@ -74,24 +74,24 @@ class HookTest extends AgentFixture {
         Files.writeString(directory.resolve("hook"), "#!/bin/sh\necho \"$1\"\n"),
         PosixFilePermissions.fromString("rwx------"));
 
-    api.runHook(ATTEMPT_ID, "relative", Map.of()).join();
+    api.runHook(ATTEMPT_ID, 0, "relative", Map.of()).join();
 
     assertThat(log).hasContent("./argument");
   }
 
   @Test
   void reportsExitCodeUnknownHookAndUnknownVariable() {
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, "fail", Map.of())::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "fail", Map.of())::join)
         .hasMessageContaining("exited with code 3");
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, "true", Map.of())::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "true", Map.of())::join)
         .hasMessageContaining("no hook");
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, "print", Map.of("opts", "-Xmx1g"))::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "print", Map.of("opts", "-Xmx1g"))::join)
         .hasMessageContaining("not a hook variable");
   }
 
   @Test
   void stoppingAttemptKillsRunningHook() throws IOException {
-    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, "hang", Map.of());
+    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, 0, "hang", Map.of());
     waitUntil(() -> log.toFile().length() > 0);
     ProcessHandle hook =
         ProcessHandle.of(Long.parseLong(Files.readString(log).strip())).orElseThrow();

@@ -131,10 +131,10 @@ class SupervisionTest extends AgentFixture {
     applyFault("first", STOP);
     applyFault("second", STOP);
 
-    api.revertFaults(ATTEMPT_ID, "first").join();
+    api.revertFaults(ATTEMPT_ID, 0, "first").join();
     waitUntil(() -> tree.stream().allMatch(handle -> readState(handle.pid()) == 'T'));
 
-    api.revertFaults(ATTEMPT_ID, "second").join();
+    api.revertFaults(ATTEMPT_ID, 0, "second").join();
     assertThat(tree).noneMatch(handle -> readState(handle.pid()) == 'T');
   }
 
@@ -145,10 +145,10 @@ class SupervisionTest extends AgentFixture {
     applyFault("continue", FaultStep.of(new ProcessActions.SendSignal(Signal.CONT, true)));
     applyFault("second", STOP);
 
-    api.revertFaults(ATTEMPT_ID, "first").join();
+    api.revertFaults(ATTEMPT_ID, 0, "first").join();
 
     await().during(OBSERVATION_PERIOD).until(() -> readState(pid) == 'T');
-    api.revertFaults(ATTEMPT_ID, "second").join();
+    api.revertFaults(ATTEMPT_ID, 0, "second").join();
     waitUntil(() -> readState(pid) == 'S');
   }
 
@@ -186,7 +186,7 @@ class SupervisionTest extends AgentFixture {
     applyFault("pause", replaceField(timed, "duration_from", "promotion"));
 
     await().during(OBSERVATION_PERIOD).until(() -> readState(pid) == 'T');
-    api.revertFaults(ATTEMPT_ID, "pause").join();
+    api.revertFaults(ATTEMPT_ID, 0, "pause").join();
     waitUntil(() -> readState(pid) == 'S');
   }
 
@@ -209,6 +209,7 @@ class SupervisionTest extends AgentFixture {
     awaitIncarnation(1);
     api.applyFault(
             ATTEMPT_ID,
+            0,
             new BoundStep(
                 "stall",
                 FaultStep.of(new LinkActions.Stall(Direction.BOTH)),
@@ -234,7 +235,7 @@ class SupervisionTest extends AgentFixture {
     applyFault("kill", replaceField(KILL, "auto_restart", false));
     applyFault("ended", FaultStep.of(new LinkActions.Stall(Direction.BOTH)));
     applyFault("lasting", FaultStep.of(new LinkActions.Stall(Direction.BOTH)));
-    api.revertFaults(ATTEMPT_ID, "ended").join();
+    api.revertFaults(ATTEMPT_ID, 0, "ended").join();
 
     applyFault("restart", FaultStep.of(new ProcessActions.Restart()));
 
@@ -257,7 +258,7 @@ class SupervisionTest extends AgentFixture {
 
     assertThat(getProcess().running()).isTrue();
     assertThat(getEffect("term")).isEqualTo(1);
-    api.revertFaults(ATTEMPT_ID, "stop").join();
+    api.revertFaults(ATTEMPT_ID, 0, "stop").join();
     applyFault("restart", FaultStep.of(new ProcessActions.Restart()));
     assertThat(getEffect("restart")).isEqualTo(1);
   }

@@ -17,7 +17,8 @@ import org.lossmeter.settings.TrialSettings;
 /**
  * Everything that an agent does for others. No operation takes a command line or a path outside an
  * attempt's directory. An operation with a {@code generation} is refused once a coordinator has
- * claimed a higher one.
+ * claimed a higher one. One with a {@code controllerGeneration} is refused once this agent knows of
+ * a later move of the controller.
  */
 public interface AgentApi {
   CompletableFuture<MachineInfo> getMachine();
@@ -159,28 +160,30 @@ public interface AgentApi {
    * Applies the local part of {@code step}, and reverts it after the step's duration, if it has
    * one.
    */
-  CompletableFuture<Void> applyFault(String attemptId, BoundStep step);
+  CompletableFuture<Void> applyFault(String attemptId, int controllerGeneration, BoundStep step);
 
   /** Ends the link, disk and SIGSTOP effects of the steps whose ID starts with {@code idPrefix}. */
-  CompletableFuture<Void> revertFaults(String attemptId, String idPrefix);
+  CompletableFuture<Void> revertFaults(String attemptId, int controllerGeneration, String idPrefix);
 
   /** Returns what the step has done so far to this machine's processes and links. */
   CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId);
 
   /** Drops what stalled and delayed links hold from {@code deadProcess}. */
-  CompletableFuture<Void> discardFrom(String attemptId, String deadProcess);
+  CompletableFuture<Void> discardFrom(
+      String attemptId, int controllerGeneration, String deadProcess);
 
   /**
    * Runs a hook of the agent's local configuration, with {@code variables} as {@code LOSSMETER_*}
    * in its environment.
    */
-  CompletableFuture<Void> runHook(String attemptId, String hook, Map<String, String> variables);
+  CompletableFuture<Void> runHook(
+      String attemptId, int controllerGeneration, String hook, Map<String, String> variables);
 
   /**
    * Kills the local workers for good, and waits briefly until their unsent reservations are
    * released.
    */
-  CompletableFuture<Void> finishWorkers(String attemptId);
+  CompletableFuture<Void> finishWorkers(String attemptId, int controllerGeneration);
 
   /**
    * Returns whether a majority of the ledger reports, within 8 s, that it has never been lost. The
@@ -218,7 +221,12 @@ public interface AgentApi {
    * Does nothing to a node of an attached cluster.
    */
   CompletableFuture<Void> restoreNode(
-      String attemptId, int round, String node, String primary, String cursor);
+      String attemptId,
+      int controllerGeneration,
+      int round,
+      String node,
+      String primary,
+      String cursor);
 
   /** Runs {@link org.lossmeter.adapter.LocalTool#setUpProcess} for a local process. */
   CompletableFuture<Void> setUpFailoverTool(String attemptId, String process);

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -87,6 +88,7 @@ public final class Deployment {
   private final HookRunner hooks;
   private final FaultApplier faults;
   private final Runnable changeListener;
+  private final AtomicInteger controllerGeneration = new AtomicInteger();
   private volatile boolean stopped;
 
   Deployment(
@@ -98,6 +100,7 @@ public final class Deployment {
       Runnable changeListener)
       throws IOException {
     this.plan = plan;
+    controllerGeneration.set(plan.controllerGeneration());
     this.specs = plan.settings().indexProcesses();
     this.changeListener = changeListener;
     this.network = network;
@@ -137,7 +140,7 @@ public final class Deployment {
             plan.settings().failover().deadline(),
             plan.settings().seed());
     for (ProcessPlan process : plan.processes()) {
-      addIfLocal(plan, process);
+      addIfLocal(plan, process, added -> {});
     }
   }
 
@@ -156,10 +159,24 @@ public final class Deployment {
     ClassArchive.startPendingDump();
   }
 
+  /**
+   * Returns this deployment, unless a later controller has replaced the one of {@code generation}.
+   */
+  public Deployment admitController(int generation) throws IOException {
+    int latest = controllerGeneration.accumulateAndGet(generation, Math::max);
+    if (generation < latest) {
+      throw new IOException(
+          "the controller of generation %d was replaced by one of generation %d"
+              .formatted(generation, latest));
+    }
+    return this;
+  }
+
   void moveController(AttemptPlan newPlan) throws IOException {
+    controllerGeneration.accumulateAndGet(newPlan.controllerGeneration(), Math::max);
     ProcessPlan controller = newPlan.getProcesses(Role.CONTROLLER).get(0);
     removeProcess(controller.name());
-    addIfLocal(newPlan, controller);
+    addIfLocal(newPlan, controller, ManagedProcess::markMoved);
     Optional.ofNullable(processes.get(controller.name()))
         .ifPresent(ManagedProcess::startSupervision);
   }
@@ -273,7 +290,9 @@ public final class Deployment {
     }
   }
 
-  private void addIfLocal(AttemptPlan currentPlan, ProcessPlan process) throws IOException {
+  private void addIfLocal(
+      AttemptPlan currentPlan, ProcessPlan process, Consumer<ManagedProcess> initializer)
+      throws IOException {
     ProcessSpec spec = specs.get(process.name());
     if (spec == null || spec.role() != process.role() || spec.number() != process.number()) {
       throw new IOException(
@@ -294,9 +313,10 @@ public final class Deployment {
               ledgerHosts);
       Consumer<Incarnation> startListener =
           network.needsRulesInProcess(process) ? links::attachProcess : incarnation -> {};
-      processes.put(
-          process.name(),
-          new ManagedProcess(launcher, startListener, this::handleExit, changeListener));
+      ManagedProcess managed =
+          new ManagedProcess(launcher, startListener, this::handleExit, changeListener);
+      initializer.accept(managed);
+      processes.put(process.name(), managed);
     }
   }
 

@@ -63,6 +63,7 @@ public final class ManagedProcess {
   private final Object restoreLock = new Object();
   private volatile boolean autoRestart;
   private volatile boolean retired;
+  private volatile boolean moved;
 
   /** An operation on the files of a process that is not running. */
   public interface FileOperation<T> {
@@ -108,6 +109,15 @@ public final class ManagedProcess {
       BlockingTasks.scheduleTask(
           "starting " + getName(), Duration.ZERO, this::startAfterDependencies);
     }
+  }
+
+  /**
+   * The process has moved to this agent, so its earlier incarnations here show no restart of the
+   * agent.
+   */
+  public void markMoved() {
+    moved = true;
+    unplannedExits.set(0);
   }
 
   private void startAfterDependencies() throws IOException {
@@ -300,7 +310,7 @@ public final class ManagedProcess {
         UnplannedFault.Kind.STOPPED,
         countUnplannedStopSamples(),
         UnplannedFault.Kind.AGENT_RESTARTED,
-        (long) inheritedCount,
+        moved ? 0L : inheritedCount,
         UnplannedFault.Kind.DISK_FULL,
         fullDiskSampleCount.get(),
         UnplannedFault.Kind.VOLUME_FAILED,

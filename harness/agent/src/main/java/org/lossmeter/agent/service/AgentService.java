@@ -383,13 +383,25 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> applyFault(String attemptId, BoundStep step) {
-    return runAsync(() -> getDeployment(attemptId).getFaults().applyStep(step));
+  public CompletableFuture<Void> applyFault(
+      String attemptId, int controllerGeneration, BoundStep step) {
+    return runAsync(
+        () ->
+            getDeployment(attemptId)
+                .admitController(controllerGeneration)
+                .getFaults()
+                .applyStep(step));
   }
 
   @Override
-  public CompletableFuture<Void> revertFaults(String attemptId, String idPrefix) {
-    return runAsync(() -> getDeployment(attemptId).getFaults().revertSteps(idPrefix));
+  public CompletableFuture<Void> revertFaults(
+      String attemptId, int controllerGeneration, String idPrefix) {
+    return runAsync(
+        () ->
+            getDeployment(attemptId)
+                .admitController(controllerGeneration)
+                .getFaults()
+                .revertSteps(idPrefix));
   }
 
   @Override
@@ -398,26 +410,32 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
-  public CompletableFuture<Void> discardFrom(String attemptId, String deadProcess) {
-    return runAsync(() -> getDeployment(attemptId).getLinks().discardFrom(deadProcess));
+  public CompletableFuture<Void> discardFrom(
+      String attemptId, int controllerGeneration, String deadProcess) {
+    return runAsync(
+        () ->
+            getDeployment(attemptId)
+                .admitController(controllerGeneration)
+                .getLinks()
+                .discardFrom(deadProcess));
   }
 
   @Override
   public CompletableFuture<Void> runHook(
-      String attemptId, String hook, Map<String, String> variables) {
+      String attemptId, int controllerGeneration, String hook, Map<String, String> variables) {
     return runAsync(
         () ->
-            attempts
-                .getAttempt(attemptId)
-                .getDeployment()
+            getDeployment(attemptId)
+                .admitController(controllerGeneration)
                 .getHooks()
                 .runHook(
                     LocalConfiguration.load(options.localConfigurationFile()), hook, variables));
   }
 
   @Override
-  public CompletableFuture<Void> finishWorkers(String attemptId) {
-    return runAsync(() -> getDeployment(attemptId).finishWorkers());
+  public CompletableFuture<Void> finishWorkers(String attemptId, int controllerGeneration) {
+    return runAsync(
+        () -> getDeployment(attemptId).admitController(controllerGeneration).finishWorkers());
   }
 
   @Override
@@ -473,9 +491,18 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> restoreNode(
-      String attemptId, int round, String node, String primary, String cursor) {
+      String attemptId,
+      int controllerGeneration,
+      int round,
+      String node,
+      String primary,
+      String cursor) {
     return runAsync(
-        () -> getDeployment(attemptId).getDatabase().restoreNode(round, node, primary, cursor));
+        () ->
+            getDeployment(attemptId)
+                .admitController(controllerGeneration)
+                .getDatabase()
+                .restoreNode(round, node, primary, cursor));
   }
 
   @Override

@@ -72,7 +72,9 @@ public final class ProcessPorts {
                 thread.getLoop())),
         agent ->
             thread.confineReplies(
-                AgentPort.class, new RemoteAgent(agents.apply(agent), plan.attemptId(), encoder)),
+                AgentPort.class,
+                new RemoteAgent(
+                    agents.apply(agent), plan.attemptId(), plan.controllerGeneration(), encoder)),
         worker ->
             thread.confineReplies(
                 WorkerApi.class,

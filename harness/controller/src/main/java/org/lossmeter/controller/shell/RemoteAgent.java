@@ -27,9 +27,12 @@ final class RemoteAgent implements AgentPort {
   private final AgentClient client;
   private final AgentApi agent;
   private final String attemptId;
+  private final int controllerGeneration;
   private final SegmentEncoder encoder;
 
-  RemoteAgent(AgentClient client, String attemptId, SegmentEncoder encoder) {
+  RemoteAgent(
+      AgentClient client, String attemptId, int controllerGeneration, SegmentEncoder encoder) {
+    this.controllerGeneration = controllerGeneration;
     this.client = client;
     this.agent = client.getApi();
     this.attemptId = attemptId;
@@ -48,12 +51,12 @@ final class RemoteAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> applyFault(BoundStep step, Duration expiry) {
-    return client.getApi(expiry).applyFault(attemptId, step);
+    return client.getApi(expiry).applyFault(attemptId, controllerGeneration, step);
   }
 
   @Override
   public CompletableFuture<Void> revertFaults(String idPrefix, Duration expiry) {
-    return client.getApi(expiry).revertFaults(attemptId, idPrefix);
+    return client.getApi(expiry).revertFaults(attemptId, controllerGeneration, idPrefix);
   }
 
   @Override
@@ -63,13 +66,13 @@ final class RemoteAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> discardFrom(String deadProcess, Duration expiry) {
-    return client.getApi(expiry).discardFrom(attemptId, deadProcess);
+    return client.getApi(expiry).discardFrom(attemptId, controllerGeneration, deadProcess);
   }
 
   @Override
   public CompletableFuture<Void> runHook(
       String hook, Map<String, String> variables, Duration expiry) {
-    return client.getApi(expiry).runHook(attemptId, hook, variables);
+    return client.getApi(expiry).runHook(attemptId, controllerGeneration, hook, variables);
   }
 
   @Override
@@ -111,12 +114,14 @@ final class RemoteAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> restoreNode(
       int round, String node, String primary, String cursor, Duration expiry) {
-    return client.getApi(expiry).restoreNode(attemptId, round, node, primary, cursor);
+    return client
+        .getApi(expiry)
+        .restoreNode(attemptId, controllerGeneration, round, node, primary, cursor);
   }
 
   @Override
   public CompletableFuture<Void> finishWorkers() {
-    return agent.finishWorkers(attemptId);
+    return agent.finishWorkers(attemptId, controllerGeneration);
   }
 
   @Override
