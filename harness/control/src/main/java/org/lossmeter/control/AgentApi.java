@@ -165,6 +165,9 @@ public interface AgentApi {
   /** Ends the link, disk and SIGSTOP effects of the steps whose ID starts with {@code idPrefix}. */
   CompletableFuture<Void> revertFaults(String attemptId, int controllerGeneration, String idPrefix);
 
+  /** Returns the steps that this agent was sent and whose ID starts with {@code idPrefix}. */
+  CompletableFuture<List<BoundStep>> listSteps(String attemptId, String idPrefix);
+
   /** Returns what the step has done so far to this machine's processes and links. */
   CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId);
 

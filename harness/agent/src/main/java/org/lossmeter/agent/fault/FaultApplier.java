@@ -48,6 +48,7 @@ public final class FaultApplier {
   private final Random random;
   private final Map<ManagedProcess, DiskFaults> diskFaults = new ConcurrentHashMap<>();
   private final List<AppliedStep> appliedSteps = new CopyOnWriteArrayList<>();
+  private final List<BoundStep> receivedSteps = new CopyOnWriteArrayList<>();
   private final Set<Incarnation> shuttingDown = ConcurrentHashMap.newKeySet();
 
   /**
@@ -76,6 +77,7 @@ public final class FaultApplier {
   public void applyStep(BoundStep bound) throws IOException {
     AppliedStep applied = new AppliedStep(bound.id());
     appliedSteps.add(applied);
+    receivedSteps.add(bound);
     try {
       bound.step().parameters().applyOn(new StepHost(bound, applied));
     } finally {
@@ -119,6 +121,10 @@ public final class FaultApplier {
 
   public PowerClock readPowerClock() {
     return powerCuts.readClock();
+  }
+
+  public List<BoundStep> listSteps(String idPrefix) {
+    return receivedSteps.stream().filter(step -> step.id().startsWith(idPrefix)).toList();
   }
 
   public List<StepEffect> listEffects(String stepId) throws IOException {

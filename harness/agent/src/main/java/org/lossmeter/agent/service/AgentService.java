@@ -405,6 +405,11 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<List<BoundStep>> listSteps(String attemptId, String idPrefix) {
+    return callAsync(() -> getDeployment(attemptId).getFaults().listSteps(idPrefix));
+  }
+
+  @Override
   public CompletableFuture<List<StepEffect>> listFaultEffects(String attemptId, String stepId) {
     return callAsync(() -> getDeployment(attemptId).getFaults().listEffects(stepId));
   }

@@ -17,6 +17,7 @@ import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.common.fact.ProcessKind;
 import org.lossmeter.control.BoundStep;
 import org.lossmeter.controller.TrialContext;
+import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.observation.HarnessObservation;
 import org.lossmeter.recording.observation.StepObservation;
@@ -145,6 +146,38 @@ public final class FaultRun {
       if (step.wasInjected()) {
         reaction.recordInjection(step.getStep(), step.getStartMillis());
       }
+    }
+  }
+
+  /**
+   * A step after the first does not wait for a stalled ledger, so only the agents may know that an
+   * earlier controller injected it. Call it after {@link #abandonSteps}.
+   */
+  public CompletableFuture<Void> recoverUnrecordedSteps() {
+    return context
+        .agents()
+        .callAgents(
+            context.agents().listRequiredAgents(),
+            context.agents().listRequiredAgents(),
+            AgentGroup.REPLY_TIMEOUT,
+            agent -> agent.listSteps(idPrefix))
+        .thenAccept(
+            replies ->
+                adoptUnrecorded(
+                    Futures.streamSuccessful(replies.values()).flatMap(List::stream).toList()));
+  }
+
+  private void adoptUnrecorded(List<BoundStep> received) {
+    long latestMillis = 0;
+    for (StepRun step : steps) {
+      long earliestMillis = latestMillis;
+      if (!step.hasBegun() && step.injectsFault()) {
+        received.stream()
+            .filter(bound -> bound.id().startsWith(step.getBoundStep().id()))
+            .findFirst()
+            .ifPresent(bound -> step.adoptUnrecorded(bound, earliestMillis));
+      }
+      latestMillis = Math.max(latestMillis, step.getStartMillis());
     }
   }
 

@@ -156,6 +156,19 @@ final class StepRun {
             });
   }
 
+  /**
+   * Adopts the step as an agent {@code received} it from an earlier controller, whose intent did
+   * not reach the ledger. It began at {@code earliestMillis} or later, and its effect has been
+   * lifted.
+   */
+  void adoptUnrecorded(BoundStep received, long earliestMillis) {
+    setTargets(received.targets(), received.peers());
+    status = StepObservation.Status.UNCONFIRMED;
+    failureKind = StepObservation.Failure.CONTROLLER_REPLACED;
+    startMillis = earliestMillis;
+    endMillis = context.clock().getMillis();
+  }
+
   void setTriggerFired(boolean fired) {
     triggerFired = fired;
   }

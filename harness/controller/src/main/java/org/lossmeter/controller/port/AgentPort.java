@@ -28,6 +28,8 @@ public interface AgentPort {
 
   CompletableFuture<Void> revertFaults(String idPrefix, Duration expiry);
 
+  CompletableFuture<List<BoundStep>> listSteps(String idPrefix);
+
   CompletableFuture<List<StepEffect>> listFaultEffects(String stepId);
 
   CompletableFuture<Void> discardFrom(String deadProcess, Duration expiry);

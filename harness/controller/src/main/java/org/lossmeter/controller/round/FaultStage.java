@@ -240,7 +240,10 @@ final class FaultStage {
                     () ->
                         CompletableFuture.allOf(
                             lift.get(), harnessFaults.liftFailoverEffects(dueMillis))))
-        .thenCompose(confirmed -> finishStage(completed, confirmed));
+        .thenCompose(
+            confirmed ->
+                (completed ? Futures.createCompleted() : run.recoverUnrecordedSteps())
+                    .thenCompose(unused -> finishStage(completed, confirmed)));
   }
 
   /** Returns whether {@code lift} and the recoveries after it succeeded. */

@@ -60,6 +60,11 @@ final class RemoteAgent implements AgentPort {
   }
 
   @Override
+  public CompletableFuture<List<BoundStep>> listSteps(String idPrefix) {
+    return agent.listSteps(attemptId, idPrefix);
+  }
+
+  @Override
   public CompletableFuture<List<StepEffect>> listFaultEffects(String stepId) {
     return agent.listFaultEffects(attemptId, stepId);
   }

@@ -239,6 +239,13 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
+  public CompletableFuture<List<BoundStep>> listSteps(String idPrefix) {
+    return handleRequest(() -> {})
+        .thenApply(
+            unused -> steps.stream().filter(bound -> bound.id().startsWith(idPrefix)).toList());
+  }
+
+  @Override
   public CompletableFuture<List<StepEffect>> listFaultEffects(String stepId) {
     return handleRequest(() -> {})
         .thenApply(

@@ -2,6 +2,7 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -280,5 +281,27 @@ class TakeoverTest {
         };
 
     assertThat(Json.toBytes(run.get())).isEqualTo(Json.toBytes(run.get()));
+  }
+
+  @Test
+  void replacementRecordsAStepThatOnlyItsAgentKnows() {
+    FakeTrial cutOff =
+        new FakeTrial(
+            "fault.steps=[%s, {action: wait, duration: 1s}, {name: damage, action: wipe, wipe: corrupt, target: primary}]"
+                .formatted(FakeTrial.KILL));
+    List<String> knownKeys = new ArrayList<>();
+    cutOff.runAt(10_500, () -> knownKeys.addAll(cutOff.ledger.getDecisions().keySet()));
+    cutOff.runAt(
+        12_000,
+        () -> {
+          cutOff.ledger.getDecisions().keySet().retainAll(knownKeys);
+          cutOff.startController();
+        });
+    cutOff.electAt(13_000, "database-2", 2);
+
+    assertThat(cutOff.runRound().steps())
+        .filteredOn(step -> step.name().equals("damage"))
+        .singleElement()
+        .matches(step -> step.countEffects("database-1") > 0);
   }
 }

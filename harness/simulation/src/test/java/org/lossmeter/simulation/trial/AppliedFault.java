@@ -37,6 +37,10 @@ final class AppliedFault {
     this.step = bound.step();
   }
 
+  BoundStep getBoundStep() {
+    return bound;
+  }
+
   String getId() {
     return bound.id();
   }

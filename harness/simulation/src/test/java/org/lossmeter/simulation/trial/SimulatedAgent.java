@@ -149,6 +149,15 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
+  public CompletableFuture<List<BoundStep>> listSteps(String idPrefix) {
+    return CompletableFuture.completedFuture(
+        faults.stream()
+            .map(AppliedFault::getBoundStep)
+            .filter(bound -> bound.id().startsWith(idPrefix))
+            .toList());
+  }
+
+  @Override
   public CompletableFuture<List<StepEffect>> listFaultEffects(String stepId) {
     return CompletableFuture.completedFuture(
         faults.stream()
