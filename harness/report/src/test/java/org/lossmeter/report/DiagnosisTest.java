@@ -196,6 +196,35 @@ class DiagnosisTest {
     assertThat(diagnoseTrial().unrecoveredRounds()).containsExactly(1);
   }
 
+  /** The step at 4 s stops the acks, and the step "fault" follows at 10 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "LINK_OUTAGE, database-1, 5100",
+    "PAUSE, database-3, 5100",
+    "PAUSE, database-1, 11100",
+    "EXIT, database-1, 11100"
+  })
+  void outageThatOnlyPreparesTheFaultIsNoDowntime(
+      ActionProperties.Impact impact, String target, long expectedMillis) {
+    steps.add(
+        0,
+        new StepObservation(
+            "prepare",
+            "synthetic",
+            List.of(target),
+            List.of(),
+            4_000,
+            10_000L,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(),
+            new ActionProperties(impact, ActionProperties.Evidence.NONE)));
+    failOver(4_000, "first");
+
+    assertThat(diagnoseTrial().totalDowntimeMillis()).containsExactly(expectedMillis);
+    assertThat(diagnoseTrial().writeDowntimeMillis()).containsExactly(expectedMillis);
+  }
+
   @Test
   void sumsEveryOutageOfRound() {
     addAcks(OLD, 0, 10_000);

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.cause.LossCause;
@@ -106,8 +107,45 @@ public record RoundFacts(
   public Optional<List<AckHistory.Interval>> findOutages() {
     // Until the read ends, no restore can have ended an outage.
     boolean hasRead = getObservations().getRound(number).read() != null;
+    long startMillis = findDowntimeStartMillis();
     return acks.findOutages(
-        faultMillis, findLoadEndMillis(), hasRead ? endMillis : findLoadEndMillis());
+            faultMillis, findLoadEndMillis(), hasRead ? endMillis : findLoadEndMillis())
+        .map(outages -> startMillis == faultMillis ? outages : clipOutages(outages, startMillis));
+  }
+
+  /**
+   * The steps before the reference step only prepare it, and their outages last as long as they
+   * say. That ends with a step that halts the primary, or with a promotion.
+   */
+  private long findDowntimeStartMillis() {
+    long referenceMillis =
+        getObservations()
+            .getRound(number)
+            .findReferenceStep()
+            .filter(StepObservation::injectsFault)
+            .map(StepObservation::startMillis)
+            .orElse(faultMillis);
+    Optional<String> primary = history.findLastPrimary(faultMillis).map(RoleObservation::node);
+    if (referenceMillis <= faultMillis
+        || primary.isEmpty()
+        || !history.listPromotions(faultMillis, referenceMillis).isEmpty()) {
+      return faultMillis;
+    }
+    return streamSteps()
+        .filter(step -> step.hasImpact(Impact.EXIT, Impact.PAUSE))
+        .filter(step -> step.targets().contains(primary.get()))
+        .mapToLong(StepObservation::startMillis)
+        .reduce(referenceMillis, Math::min);
+  }
+
+  private static List<AckHistory.Interval> clipOutages(
+      List<AckHistory.Interval> outages, long startMillis) {
+    return outages.stream()
+        .filter(gap -> gap.endMillis() > startMillis)
+        .map(
+            gap ->
+                new AckHistory.Interval(Math.max(startMillis, gap.startMillis()), gap.endMillis()))
+        .toList();
   }
 
   /** A failure of the harness in this round may be why its acks did not resume. */
