@@ -24,7 +24,7 @@
       <div>
       @for(Block block : section.blocks())
         @template.block(block = block, worstUrl = block.attemptDirectory() == null ? null : page.findUrl(block.attemptDirectory()),
-          firstCellUrl = section.id().equals(CampaignView.UNUSABLE_ATTEMPTS) ? findUrl : null)
+          firstCellUrl = section.id().equals(CampaignView.UNUSABLE_ATTEMPTS) || section.id().equals(CampaignView.CONTINUATIONS) ? findUrl : null)
       @endfor
       </div>
     @endif

@@ -13,6 +13,9 @@
   @template.span(outage, 32, LoadPlot.HEIGHT)
 @endfor
 @if(timeline.rate() != null)
+  @if(timeline.rate().unsampledMillis() > 0)
+    @template.span(timeline.rate().createUnsampledSpan(), 32, LoadPlot.HEIGHT)
+  @endif
   @template.area("rate", timeline.rate().ratePath(), 32)
 @endif
 @for(AxisTick marker : timeline.markers())

@@ -2,6 +2,7 @@
 @import org.lossmeter.report.html.Timeline
 @import org.lossmeter.report.html.TrialDetail
 @import org.lossmeter.report.view.Block
+@import org.lossmeter.report.view.CampaignView
 @import org.lossmeter.report.view.Phrases
 @import org.lossmeter.report.view.RoundView
 @import org.lossmeter.report.view.TrialView
@@ -22,11 +23,14 @@
 </header>
 <section class="banner ${result.verdict().getLabel()}">
   <span class="badge" id="verdict">${result.verdict().getLabel()}</span>
-  <b>Did ${view.hasRounds() ? "any round" : view.isRecovery() ? "the recovery" : "the failover"} lose acknowledged writes?</b>
+  <b>Did ${view.namesRounds() ? "any round" : view.isRecovery() ? "the recovery" : "the failover"} lose acknowledged writes?</b>
   <h1>${detail.formatAnswer()}</h1>
   <p>${view.describeLoss()}</p>
   @template.block(block = view.summarizeSetup())
   <p>${view.describeRounds()} ${view.describeTimings()}</p>
+  @if(view.belongsToChain() && result.trial().labels().containsKey("profile"))
+    <p>This attempt ran only a part of its trial's rounds. <a href="../../report.html#${CampaignView.CONTINUATIONS}">The campaign's report links the attempts that ran the others.</a></p>
+  @endif
 </section>
 <section id="causes">
 @for(Block cause : view.listCauses())
@@ -34,10 +38,10 @@
 @endfor
 </section>
 @template.trialDetail(detail, true)
-@if(view.hasRounds())
+@if(view.namesRounds())
   <section id="rounds">
-    <h2>Rounds, worst first</h2>
-    !{var commands = view.listReplayCommands();}
+    <h2>${view.hasRounds() ? "Rounds" : "Kept rounds"}, worst first</h2>
+    !{var commands = view.indexReplayCommands();}
     @for(RoundView round : view.listRounds().stream().limit(TrialDetail.MAX_TIMELINES).toList())
       !{Timeline timeline = detail.createTimeline(round.round().number());}
       <details class="${round.round().verdict().getLabel()}">
@@ -48,13 +52,13 @@
             @template.timeline(timeline)
           @endif
           @if(!commands.isEmpty())
-            @template.command(commands.get(round.round().number() - 1))
+            @template.command(commands.get(round.round().number()))
           @endif
         </div>
       </details>
     @endfor
-    @if(result.rounds().size() > TrialDetail.MAX_TIMELINES)
-      <p class="note">${Numbers.formatCount(result.rounds().size() - TrialDetail.MAX_TIMELINES, "more round")} in result.json.</p>
+    @if(result.listJudgedRounds().size() > TrialDetail.MAX_TIMELINES)
+      <p class="note">${Numbers.formatCount(result.listJudgedRounds().size() - TrialDetail.MAX_TIMELINES, "more round")} in result.json.</p>
     @endif
   </section>
 @endif

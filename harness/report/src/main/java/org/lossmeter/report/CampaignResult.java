@@ -105,7 +105,7 @@ public record CampaignResult(
         views.stream().filter(view -> view.getProfile().isUnderTest()).toList();
     List<CampaignRow> rows =
         views.stream().flatMap(view -> view.getProfile().rows().stream()).toList();
-    List<CampaignChange> changes = CampaignChanges.listChanges(input, campaigns);
+    List<CampaignChange> changes = CampaignChanges.listChanges(input, campaigns, views);
     return new CampaignResult(
         FORMAT_VERSION,
         BuildInfo.getVersion(),

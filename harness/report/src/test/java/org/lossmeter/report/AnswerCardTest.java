@@ -43,7 +43,7 @@ class AnswerCardTest {
             "They take the reply to WAIT 1 as the ack, cancel a commit that times out, and retry up to 2 times. The answer holds for an application that does the same.",
             "1 round under kill-9 may have hidden a loss. 1 injected fault went uncounted.",
             "This report covers night-1, night-2.",
-            "Under kill-9, an unknown number lost in 1 failover, 1 unresolved attempt; previously 0 lost in 1 failover. The assumed correlation changed from 0.05 to 0.1; a pool uses the highest.");
+            "Under kill-9, 0 lost in 1 failover, unknown in 1 attempt, 1 unresolved attempt; previously 0 lost in 1 failover. The assumed correlation changed from 0.05 to 0.1; a pool uses the highest.");
     assertThat(report.result().profiles().get(0).card()).isEqualTo(expected);
     for (String text :
         List.of(

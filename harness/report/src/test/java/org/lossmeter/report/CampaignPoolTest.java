@@ -82,7 +82,7 @@ class CampaignPoolTest {
     assertThat(listChanges(report))
         .containsExactly(
             "Under kill-9, 13,500 lost in 1 of 1 failover; previously 0 lost in 1 failover.",
-            "The setting replication.fallback_timeout changed from unset to 10s; different settings are not pooled.");
+            "The setting replication.fallback_timeout changed from never to 10s; different settings are not pooled.");
   }
 
   /** With several rounds, the weakest MySQL node decides the recorded {@code replication.*}. */

@@ -72,6 +72,26 @@ class ComparisonTest {
   }
 
   @Test
+  void listsOnlyTheReplicationSettingsThatWereInForce() throws IOException {
+    String[] files = {"database.type=mysql", "database.configuration=production"};
+    second.planTrial("safe", ZERO_LOSS, files).addAttempts(CLEAN);
+    first
+        .planTrial(
+            "safe",
+            ZERO_LOSS,
+            files[0],
+            files[1],
+            "replication.fallback_timeout=5s",
+            "replication.requested.mode=semi-sync")
+        .addAttempts(CLEAN);
+
+    assertThat(compareCampaigns(first.build(), second.build()).profiles().get(0).changes())
+        .containsExactly(
+            new ValueChange(
+                ValueChange.Kind.SETTING, "replication.fallback_timeout", "5s", "never"));
+  }
+
+  @Test
   void keepsTheDigestIfOnlyTheOrderOfTheOptionsChanged() throws IOException {
     setOptions(first, "on", "size = 1", "count = 2");
     setOptions(second, "on", "count = 2", "size = 1");
@@ -85,7 +105,7 @@ class ComparisonTest {
 
   @ParameterizedTest
   @CsvSource({
-    "6600,Median latency rose from 4.41 ms to 6.61 ms.",
+    "6600,Mean p50 latency rose from 4.41 ms to 6.61 ms.",
     "4700,'No change in build, settings or losses.'"
   })
   void reportNamesOnlyAClearChangeOfTenPercent(long latencyMicros, String expected)
@@ -368,6 +388,7 @@ class ComparisonTest {
     CampaignPool pool = new CampaignPool(directory);
     pool.addCampaign(first.directory, before);
     pool.addCampaign(second.directory, after);
-    return pool.buildReport(0.01).result().profiles().get(0).card().changes();
+    List<ProfileAnswer> variants = pool.buildReport(0.01).result().profiles();
+    return variants.get(variants.size() - 1).card().changes();
   }
 }

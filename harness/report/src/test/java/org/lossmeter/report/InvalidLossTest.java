@@ -33,7 +33,7 @@ class InvalidLossTest {
   @ParameterizedTest
   @CsvSource({
     "AGENT_LOST_AFTER_LOSS, at least 7 acknowledged writes, 7, ''",
-    "FINAL_READ_FAILED, an unknown number of acknowledged writes, 0, ''",
+    "FINAL_READ_FAILED, '0 acknowledged writes in 1 failover, and an unknown number in 1 invalid attempt', 0, ''",
     "AGENT_LOST, 0 acknowledged writes, 0, 0"
   })
   void rowHasAnUpperBoundOnlyIfARerunReplacesItsInvalidAttempt(

@@ -24,6 +24,7 @@ import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.rules.history.SyntheticHistory;
 import org.lossmeter.rules.history.UncommittedHistory;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.TrialSettings;
 
 /** Kinds of synthetic attempt. Client {@code n} has the rate of Zipf rank {@code n}. */
@@ -47,6 +48,8 @@ enum SyntheticAttempt {
   AGENT_LOST,
   /** Its first round lost 7 writes, and then a machine failed. */
   AGENT_LOST_AFTER_LOSS,
+  /** A machine failed after the first two of its rounds, which are clean. */
+  AGENT_LOST_AFTER_TWO_ROUNDS,
   /** Its message, but none of its typed facts, blames the harness. */
   TIMED_OUT,
   FINAL_READ_FAILED,
@@ -101,7 +104,7 @@ enum SyntheticAttempt {
       return UncommittedHistory.createRecording(trial.withSeal(null), List.of(), segments);
     }
     if (settings.fault().count() > 1
-        && trial.invalidity() == null
+        && (trial.invalidity() == null || this == AGENT_LOST_AFTER_TWO_ROUNDS)
         && this != DEGRADED_BEFORE_FAULT) {
       return new SyntheticRounds(this, settings).createRecording(trial, server);
     }
@@ -136,6 +139,8 @@ enum SyntheticAttempt {
       case SETUP_FAILED -> failure.markBeforeFault();
       case INTERRUPTED, AGENT_LOST -> failure.withCause(Invalidity.Cause.valueOf(name()));
       case AGENT_LOST_AFTER_LOSS -> failure.withCause(Invalidity.Cause.AGENT_LOST);
+      case AGENT_LOST_AFTER_TWO_ROUNDS ->
+          InvalidityRules.describeLostAgents("a machine failed").withFirstDisturbedRound(3);
       case TIMED_OUT -> failure;
       default -> null;
     };

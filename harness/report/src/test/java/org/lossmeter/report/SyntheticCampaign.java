@@ -18,8 +18,10 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.report.campaign.AutoRate;
+import org.lossmeter.report.campaign.ContinuedSettings;
 import org.lossmeter.report.diagnosis.AckHistory;
 import org.lossmeter.report.diagnosis.RoundFacts;
+import org.lossmeter.result.Continuation;
 import org.lossmeter.result.Expectation;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.settings.AnswerSettings;
@@ -50,6 +52,7 @@ final class SyntheticCampaign {
   private final CampaignBuilder builder;
   private final int day;
   private TrialSettings settings;
+  private Map<String, String> labels = Map.of();
   private int trialCount;
   private int attemptCount;
 
@@ -107,7 +110,7 @@ final class SyntheticCampaign {
               autoRate ? settings.withRate(measuredRate) : settings,
               autoRate
                   ? Map.of(AutoRate.LIMIT_LABEL, Long.toString(settings.load().rate()))
-                  : Map.of(),
+                  : labels,
               server);
       recording =
           recording.withPlanted(
@@ -126,6 +129,32 @@ final class SyntheticCampaign {
       builder.addAttempt(
           "trial-" + trialCount, AttemptReader.readSummary(directory, attemptDirectory, result));
     }
+    return this;
+  }
+
+  /** Gives later attempts the labels that link their pages to the campaign's. */
+  SyntheticCampaign addCampaignLabels(String profile) {
+    labels = Map.of("profile", profile, "campaign_id", "night-" + day);
+    return this;
+  }
+
+  /** Adds an attempt that runs the last {@code roundCount} rounds of the latest trial. */
+  SyntheticCampaign addContinuation(int roundCount, SyntheticAttempt kind) throws IOException {
+    TrialSettings planned = settings;
+    Map<String, String> plannedLabels = labels;
+    labels = new TreeMap<>(labels);
+    labels.putAll(new Continuation(planned.seed(), planned.fault().count()).toLabels());
+    settings = planned.withSeed(-planned.seed()).withFault(planned.fault().withCount(roundCount));
+    labels.putAll(ContinuedSettings.createLabels(planned, settings));
+    addAttempts(kind);
+    settings = planned;
+    labels = plannedLabels;
+    return this;
+  }
+
+  /** Marks the trial that was planned last as pending. */
+  SyntheticCampaign markPending() {
+    builder.markPending("trial-" + trialCount);
     return this;
   }
 

@@ -64,7 +64,9 @@ final class SyntheticRounds {
   Recording createRecording(TrialRecord trial, ServerObservation server) {
     NODES.forEach(node -> addRole(0, node, node.equals(NODES.get(0)), 1));
     events.add(createEvent(EventKinds.ACKS_STARTED, NODES.get(0), 0));
-    IntStream.rangeClosed(1, settings.fault().count()).forEach(this::addRound);
+    int roundCount =
+        kind == SyntheticAttempt.AGENT_LOST_AFTER_TWO_ROUNDS ? 2 : settings.fault().count();
+    IntStream.rangeClosed(1, roundCount).forEach(this::addRound);
     List<ServerObservation> servers =
         NODES.stream()
             .map(node -> new ServerObservation(node, server.version(), server.settings()))
@@ -166,7 +168,15 @@ final class SyntheticRounds {
       outcomes.add(clientId, start + 1, before + 1, Outcome.ACKNOWLEDGED, oldPrimary);
       outcomes.add(
           clientId, before + 2, before + 9, uncovered ? Outcome.UNCOVERED : Outcome.UNANSWERED, "");
-      outcomes.add(clientId, before + 10, end, Outcome.ACKNOWLEDGED, newPrimary);
+      // A rejected write that the new primary has is an anomaly.
+      boolean rejected = kind == SyntheticAttempt.ANOMALY && number == 2;
+      outcomes.add(
+          clientId,
+          before + 10,
+          before + 10,
+          rejected ? Outcome.REJECTED : Outcome.ACKNOWLEDGED,
+          newPrimary);
+      outcomes.add(clientId, before + 11, end, Outcome.ACKNOWLEDGED, newPrimary);
       rows.add(clientId, start + 1, end);
       absent.add(clientId, before + 2, before + 9);
       if (kind == SyntheticAttempt.LOSS) {

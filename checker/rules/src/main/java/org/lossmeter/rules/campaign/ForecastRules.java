@@ -3,6 +3,7 @@ package org.lossmeter.rules.campaign;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ record ForecastRules(
   Forecast createForecast() {
     List<CampaignRow> rows = profile.rows();
     List<Forecast.Row> needs = new ArrayList<>();
-    rows.forEach(row -> needs.add(forecastRow(row, sampleRounds(row))));
+    rows.forEach(row -> needs.add(forecastRow(row, RowRules::sampleRounds)));
     // One fault must meet the target by failovers alone; the one that gets there first is chosen.
     IntStream.range(0, rows.size())
         .filter(index -> rows.get(index).totals().failovers() > 0)
@@ -34,24 +35,41 @@ record ForecastRules(
     return new Forecast(List.copyOf(needs), countCampaigns(needs));
   }
 
-  private RoundSample sampleRounds(CampaignRow row) {
-    return RowRules.sampleRounds(profile.listTrials(row), row.countAssumedLosses());
-  }
-
   private Forecast.Row forecastFailovers(CampaignRow row) {
-    return forecastRow(
-        row, RowRules.sampleFailovers(profile.listTrials(row), row.countAssumedLosses()));
+    return forecastRow(row, RowRules::sampleFailovers);
   }
 
-  /** A row without a clean round is expected to have trials of the planned length. */
-  private Forecast.Row forecastRow(CampaignRow row, RoundSample sample) {
-    RoundSample planned =
-        new RoundSample(List.of(plans.apply(row.settingsDigest()).roundCount()), 0);
-    boolean started = sample.countCleanRounds() > 0;
+  private int countPlannedRounds(CampaignRow row) {
+    return plans.apply(row.settingsDigest()).roundCount();
+  }
+
+  /** Omits the trials that are running or await a continuation, whose length is not final. */
+  private List<TrialSummary> listFinishedTrials(CampaignRow row) {
+    return profile.listTrials(row).stream()
+        .filter(trial -> !trial.attempts().isEmpty() && !trial.pending())
+        .filter(
+            trial -> AttemptChain.findOpenChain(trial.attempts(), trial.expectation()).isEmpty())
+        .toList();
+  }
+
+  /**
+   * Further trials are expected to resemble the finished ones. Without a clean round of those, they
+   * have the planned length.
+   */
+  private Forecast.Row forecastRow(
+      CampaignRow row, BiFunction<List<TrialSummary>, Integer, RoundSample> sampler) {
+    RoundSample sample = sampler.apply(profile.listTrials(row), row.countAssumedLosses());
+    RoundSample planned = new RoundSample(List.of(countPlannedRounds(row)), 0);
+    List<TrialSummary> finished = listFinishedTrials(row);
+    RoundSample finishedSample = sampler.apply(finished, 0);
+    boolean measured = finishedSample.countCleanRounds() > 0;
     long trialCount =
         ConfidenceBound.countTrialsNeeded(
-            sample, (started ? sample : planned).cleanCounts(), targetBound, profile.correlation());
-    RoundSample typical = started ? sampleRounds(row) : planned;
+            sample,
+            (measured ? finishedSample : planned).cleanCounts(),
+            targetBound,
+            profile.correlation());
+    RoundSample typical = measured ? RowRules.sampleRounds(finished, 0) : planned;
     long roundCount =
         divideRoundingUp(trialCount * typical.countCleanRounds(), typical.cleanCounts().size());
     CampaignTotals totals = row.totals();
@@ -76,12 +94,16 @@ record ForecastRules(
   /** A later campaign is expected to skip as many trials as those that have ended. */
   private long countCampaigns(CampaignRow row, Forecast.Row need) {
     List<TrialSummary> trials = profile.listTrials(row);
-    int startedCount = Lists.countMatches(trials, trial -> !trial.attempts().isEmpty());
+    List<TrialSummary> finished = listFinishedTrials(row);
+    int conclusiveCount = RowRules.sumTrials(finished).countConclusive();
     int expectedCount =
         Lists.countMatches(trials, trial -> trial.pending() || !trial.attempts().isEmpty());
     return divideRoundingUp(
-        need.roundCount() * startedCount * TrialSummary.listCampaignIds(profile.trials()).size(),
-        Math.max(1L, expectedCount) * row.totals().countConclusive());
+        need.roundCount()
+            * (conclusiveCount == 0 ? 1 : finished.size())
+            * TrialSummary.listCampaignIds(profile.trials()).size(),
+        Math.max(1L, expectedCount)
+            * (conclusiveCount == 0 ? countPlannedRounds(row) : conclusiveCount));
   }
 
   private static long divideRoundingUp(long dividend, long divisor) {

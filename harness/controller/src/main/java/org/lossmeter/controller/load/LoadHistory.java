@@ -35,7 +35,10 @@ public final class LoadHistory {
   }
 
   void recordStatus(String worker, WorkerStatus status) {
-    statusByWorker.put(worker, status);
+    if (statusByWorker.put(worker, status) == null) {
+      // Earlier sums lack this worker's counters, which a successor would plot as one burst.
+      samples.clear();
+    }
     statusByStream.put(formatStream(worker, status), status);
     firstStatusByStream.putIfAbsent(formatStream(worker, status), status);
   }

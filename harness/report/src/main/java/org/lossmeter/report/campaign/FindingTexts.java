@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.lossmeter.common.Lists;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.FindingText;
@@ -19,7 +20,9 @@ import org.lossmeter.report.view.ProfileView;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.ProfileFinding;
 import org.lossmeter.result.ProfileSummary;
+import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.campaign.AttemptChain;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.campaign.SampleRules;
 
@@ -76,12 +79,7 @@ public final class FindingTexts {
                           + ": "
                           + Phrases.describeCalibration(
                               Objects.requireNonNull(attempt.calibration())));
-      case NO_CONCLUSIVE_ATTEMPT ->
-          Stream.of(
-              "no conclusive attempt for "
-                  + formatCount(finding.count())
-                  + " of "
-                  + formatCount(profile.trials().size(), "planned trial"));
+      case NO_CONCLUSIVE_ATTEMPT -> describeUnfinished(view);
       case CONTROL_WITHOUT_LOSS ->
           Stream.of(
               "the control never lost a write, so it does not show that its faults can cause loss");
@@ -93,6 +91,22 @@ public final class FindingTexts {
       case COMMIT_OVERRIDE -> Stream.of(new ObstacleText(view).describeOverrides());
       case MATCHING_FINDING -> Stream.of(new ObstacleText(view).describeBlockers());
     };
+  }
+
+  /** A pending trial is unfinished even if it has a conclusive attempt. */
+  private static Stream<String> describeUnfinished(ProfileView view) {
+    List<TrialSummary> trials = view.getProfile().trials();
+    int incompleteCount =
+        Lists.countMatches(
+            trials, trial -> !AttemptChain.completesTrial(trial.attempts(), trial.expectation()));
+    return Stream.of(
+            incompleteCount == 0
+                ? ""
+                : "no conclusive attempt for %s of %s"
+                    .formatted(
+                        formatCount(incompleteCount), formatCount(trials.size(), "planned trial")),
+            view.describePendingTrials())
+        .filter(text -> !text.isEmpty());
   }
 
   private static Stream<String> describeUnresolved(ProfileSummary profile) {

@@ -167,6 +167,19 @@ public final class RecordedSettings {
     return values;
   }
 
+  /**
+   * Like {@link #flattenSettings}, with only the replication values that were in force. The
+   * requested ones are recorded only if they differ, and a timeout of never only by its absence.
+   */
+  public static Map<String, String> flattenEffectiveSettings(JsonNode settings) {
+    Map<String, String> values = flattenSettings(settings);
+    values.keySet().removeIf(key -> key.startsWith("replication.requested."));
+    if (settings.has("replication")) {
+      values.putIfAbsent("replication.fallback_timeout", "never");
+    }
+    return values;
+  }
+
   /** Returns whether the {@code KEY=VALUE} of {@code override} already holds in {@code values}. */
   public static boolean isInForce(String override, Map<String, String> values) {
     String key = override.split("=", 2)[0];

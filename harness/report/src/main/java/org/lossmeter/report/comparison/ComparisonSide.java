@@ -27,11 +27,13 @@ public record ComparisonSide(
         result.describeProfiles(), result.settings(), result.campaigns().get(0).untilAnswer());
   }
 
-  ComparisonSide selectProfile(String name) {
+  public ComparisonSide selectProfile(String name) {
+    return selectViews(view -> view.getProfile().name().equals(name));
+  }
+
+  public ComparisonSide selectViews(Predicate<ProfileView> condition) {
     return new ComparisonSide(
-        views.stream().filter(view -> view.getProfile().name().equals(name)).toList(),
-        settingsByDigest,
-        untilAnswer);
+        views.stream().filter(condition).toList(), settingsByDigest, untilAnswer);
   }
 
   List<String> listNames(Predicate<ProfileView> condition) {
@@ -56,7 +58,8 @@ public record ComparisonSide(
   /** Omits a preset's steps and the servers' sizes, which follow from other settings. */
   Map<String, String> readSettings(CampaignRow row) {
     Map<String, String> values =
-        RecordedSettings.flattenSettings(RecordedSettings.findSettings(row, settingsByDigest));
+        RecordedSettings.flattenEffectiveSettings(
+            RecordedSettings.findSettings(row, settingsByDigest));
     values.keySet().removeIf(name -> name.startsWith("database.sizes."));
     if (FaultReader.isPreset(row.fault())) {
       values.remove("fault.steps");

@@ -16,6 +16,7 @@ import org.lossmeter.result.Answer;
 public record ComparisonView(CampaignComparison comparison) {
   public static final List<String> NOTES =
       List.of(
+          "Times and throughput are means over the trials, and so differ from the medians of a campaign's report. A trial contributes its rounds' mean downtime, and their median latency and throughput.",
           "Parentheses hold two-sided 95% confidence intervals. Those of times and throughput take each trial as one sample, and need two trials on each side.",
           "The intervals cover the variation within each campaign, and not that between machines or nights. A promise rests on a campaign's answer, not on them.");
 

@@ -76,7 +76,7 @@ public record FixComparison(
     List<Measure> timings =
         new ArrayList<>(
             Measure.listLoadTimings(latencyP50Micros, latencyP99Micros, writesPerSecond));
-    timings.add(Measure.ofTime("Downtime", downtimeMicros));
+    timings.add(Measure.ofTime("Mean downtime", downtimeMicros));
     List<String> lines = new ArrayList<>();
     lines.add(
         "With it, %s of %s lost writes."

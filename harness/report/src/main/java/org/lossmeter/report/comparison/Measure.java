@@ -45,17 +45,20 @@ record Measure(String title, Difference difference, DoubleFunction<String> forma
         .faults()
         .forEach(
             fault ->
-                measures.add(ofTime("Downtime under " + fault.fault(), fault.downtimeMicros())));
+                measures.add(
+                    ofTime("Mean downtime under " + fault.fault(), fault.downtimeMicros())));
     return measures;
   }
 
   static List<Measure> listLoadTimings(
       Difference latencyP50Micros, Difference latencyP99Micros, Difference writesPerSecond) {
     return List.of(
-        ofTime("Median latency", latencyP50Micros),
-        ofTime("99th percentile of latency", latencyP99Micros),
+        ofTime("Mean p50 latency", latencyP50Micros),
+        ofTime("Mean p99 latency", latencyP99Micros),
         new Measure(
-            "Throughput", writesPerSecond, value -> Numbers.formatCount(Math.round(value)) + "/s"));
+            "Mean throughput",
+            writesPerSecond,
+            value -> Numbers.formatCount(Math.round(value)) + "/s"));
   }
 
   static Table createTable(List<Measure> measures, String titleA, String titleB) {
@@ -90,8 +93,12 @@ record Measure(String title, Difference difference, DoubleFunction<String> forma
   String formatChange() {
     return formatEstimate(
         difference.change(),
-        value ->
-            (value > 0 ? "+" : "") + (value < 0 ? "-" : "") + formatter.apply(Math.abs(value)));
+        value -> {
+          String magnitude = formatter.apply(Math.abs(value));
+          return magnitude.equals(formatter.apply(0))
+              ? magnitude
+              : (value > 0 ? "+" : "-") + magnitude;
+        });
   }
 
   String describeDirection() {

@@ -26,6 +26,7 @@ import org.lossmeter.report.comparison.ComparisonView;
 import org.lossmeter.report.status.CampaignStatus;
 import org.lossmeter.report.status.StatusView;
 import org.lossmeter.report.view.CampaignView;
+import org.lossmeter.report.view.ContinuationLink;
 import org.lossmeter.report.view.FaultResult;
 import org.lossmeter.report.view.RerunCommand;
 import org.lossmeter.result.TrialResult;
@@ -121,6 +122,7 @@ public final class HtmlRenderer {
             .toAbsolutePath()
             .resolve(bar.entries().get(rank).attempt().directory())
             .normalize();
+    TrialSummary trial = bar.entries().get(rank).trial();
     TrialResult result = SummaryCache.loadResult(directory);
     return renderTemplate(
         "attempt.jte",
@@ -129,8 +131,16 @@ public final class HtmlRenderer {
             bar,
             "rank",
             rank,
+            "links",
+            ContinuationLink.listLinks(
+                report.result().trials().stream()
+                    .filter(
+                        candidate ->
+                            candidate.campaignId().equals(trial.campaignId())
+                                && candidate.trialId().equals(trial.trialId()))
+                    .toList()),
             "campaignLabel",
-            formatCampaignLabel(report.result().campaigns(), bar.entries().get(rank).trial()),
+            formatCampaignLabel(report.result().campaigns(), trial),
             "detail",
             TrialDetail.read(directory, result, MAX_CAMPAIGN_PLOT_SEGMENTS)));
   }

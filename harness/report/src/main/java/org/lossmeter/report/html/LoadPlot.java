@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,18 +18,23 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Numbers;
+import org.lossmeter.report.view.Phrases;
 
 /**
  * The geometry of the plots of ack rate and ledger lag, from the samples in {@code metrics.json}.
  * They illustrate a trial and are no input to any count.
  *
  * @param ratePath SVG path data of acks per second
+ * @param peakMillis the length of the interval whose mean is {@code peakRate}
+ * @param unsampledMillis the time on {@code axis} before a successor's first sample, or 0
  * @param rateLimit the rate at the plot's full height; higher rates are clipped
  * @param backlogPath SVG path data of the bytes appended to the ledger but not yet committed
  */
 public record LoadPlot(
     String ratePath,
     long peakRate,
+    long peakMillis,
+    long unsampledMillis,
     long rateLimit,
     String backlogPath,
     long peakBacklogBytes,
@@ -36,7 +43,10 @@ public record LoadPlot(
 
   private static final int MAX_INTERVALS = 250;
 
-  private record Interval(long endMillis, long rate, long backlogBytes) {}
+  /** A successor of the attempt's controller has no samples of the time before its takeover. */
+  private static final long MAX_FIRST_SAMPLE_MILLIS = 2_000;
+
+  private record Interval(long endMillis, long lengthMillis, long rate, long backlogBytes) {}
 
   /** Returns the samples by time; none if {@code metricsFile} is missing or malformed. */
   static NavigableMap<Long, JsonNode> readSamples(Path metricsFile) throws IOException {
@@ -46,9 +56,19 @@ public record LoadPlot(
           .readTree(Files.readAllBytes(metricsFile))
           .path("samples")
           .forEach(sample -> samples.put(getMillis(sample), sample));
+      removeIncompleteSamples(samples);
       return samples;
     } catch (NoSuchFileException | JsonProcessingException e) {
       return new TreeMap<>();
+    }
+  }
+
+  /** In version 0.4.0, a successor also took samples before any worker had replied to it. */
+  private static void removeIncompleteSamples(NavigableMap<Long, JsonNode> samples) {
+    while (!samples.isEmpty()
+        && samples.firstKey() > MAX_FIRST_SAMPLE_MILLIS
+        && samples.firstEntry().getValue().path("acknowledged").asLong() == 0) {
+      samples.pollFirstEntry();
     }
   }
 
@@ -66,12 +86,17 @@ public record LoadPlot(
       return null;
     }
     String start = "M" + axis.toX(getMillis(visible.get(0))) + " " + HEIGHT;
-    long peakRate = findPeak(intervals, Interval::rate);
+    Interval peak = Collections.max(intervals, Comparator.comparingLong(Interval::rate));
+    long peakRate = peak.rate();
     long rateLimit = Math.min(peakRate, 2 * findMedianRate(intervals));
     long peakBacklogBytes = findPeak(intervals, Interval::backlogBytes);
     return new LoadPlot(
         start + traceSteps(intervals, Interval::rate, rateLimit, axis),
         peakRate,
+        peak.lengthMillis(),
+        samples.firstKey() > Math.max(MAX_FIRST_SAMPLE_MILLIS, axis.startMillis())
+            ? samples.firstKey() - axis.startMillis()
+            : 0,
         rateLimit,
         start + traceSteps(intervals, Interval::backlogBytes, peakBacklogBytes, axis),
         peakBacklogBytes,
@@ -82,7 +107,22 @@ public record LoadPlot(
   public String describeRate() {
     return "peak "
         + Numbers.formatCount(peakRate)
+        + " over "
+        + Phrases.formatMillis(peakMillis)
         + (rateLimit < peakRate ? ", clipped at " + Numbers.formatCount(rateLimit) : "");
+  }
+
+  /** Returns a sentence on the start of the axis that has no samples; empty if there is none. */
+  public String describeUnsampled() {
+    return unsampledMillis == 0
+        ? ""
+        : "The first %s were not sampled.".formatted(Phrases.formatMillis(unsampledMillis));
+  }
+
+  /** Returns the part of the axis that {@link #describeUnsampled} names. */
+  public Timeline.Span createUnsampledSpan() {
+    return Timeline.Span.of(
+        axis, axis.startMillis(), axis.startMillis() + unsampledMillis, "unobserved");
   }
 
   /** Ignores the intervals without acks, which can be the majority. */
@@ -105,6 +145,7 @@ public record LoadPlot(
       intervals.add(
           new Interval(
               getMillis(end),
+              getMillis(end) - getMillis(start),
               Math.max(0, ackCount) * 1000 / Math.max(1, getMillis(end) - getMillis(start)),
               merged.stream()
                   .mapToLong(sample -> sample.path("ledger_backlog_bytes").asLong())

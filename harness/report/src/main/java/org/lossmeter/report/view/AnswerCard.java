@@ -5,6 +5,7 @@ import static org.lossmeter.report.view.Paragraph.Kind.NOTE;
 import static org.lossmeter.report.view.Paragraph.Kind.TEXT;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.report.CampaignChange;
@@ -24,6 +25,7 @@ public record AnswerCard(
     String changes) {
   private static final String NO_ROUND = "None.";
   private static final String NO_CHANGE = "No change in build, settings or losses.";
+  private static final String ABSENT_VARIANT = "The latest campaign did not run this variant.";
   private static final String NO_EARLIER_CAMPAIGN =
       "This report holds no earlier campaign to compare with.";
 
@@ -40,7 +42,7 @@ public record AnswerCard(
 
   /** Only unresolved rounds and changes are as prominent as the answer itself. */
   List<Paragraph> listParagraphs() {
-    boolean unchanged = changes.equals(NO_CHANGE) || changes.equals(NO_EARLIER_CAMPAIGN);
+    boolean unchanged = List.of(NO_CHANGE, NO_EARLIER_CAMPAIGN, ABSENT_VARIANT).contains(changes);
     return List.of(
         new Paragraph(NOTE, "Target", target),
         new Paragraph(NOTE, "Assumptions", assumptions),
@@ -143,8 +145,16 @@ public record AnswerCard(
     String text =
         changes.stream()
             .filter(change -> change.profile().equals(view.getProfile().name()))
+            .filter(change -> Objects.equals(change.variant(), view.getProfile().variant()))
             .map(CampaignChange::description)
             .collect(Collectors.joining(" "));
-    return text.isEmpty() ? NO_CHANGE : text;
+    if (!text.isEmpty()) {
+      return text;
+    }
+    String latestId = view.listCampaignIds().get(view.listCampaignIds().size() - 1);
+    return view.getProfile().variant() == null
+            || TrialSummary.listCampaignIds(view.getProfile().trials()).contains(latestId)
+        ? NO_CHANGE
+        : ABSENT_VARIANT;
   }
 }

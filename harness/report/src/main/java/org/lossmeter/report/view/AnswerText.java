@@ -19,6 +19,7 @@ import org.lossmeter.result.Counts;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.rules.campaign.AttemptRules;
+import org.lossmeter.rules.campaign.RowRules;
 
 /** Words the checker's answer for one profile. */
 record AnswerText(ProfileView view) {
@@ -55,7 +56,15 @@ record AnswerText(ProfileView view) {
             bounds ->
                 remarks.add(Phrases.formatBounds(bounds) + " of them beside an unplanned fault"));
     Phrases.describeUnresolved(totals).ifPresent(remarks::add);
-    return "%s lost %s%s%s"
+    int pendingCount = view.listPendingTrials().size();
+    if (pendingCount > 0) {
+      remarks.add(formatCount(pendingCount, "trial") + " still to be collected");
+    }
+    int unboundedCount =
+        RowRules.sumTrials(
+                view.getProfile().trials().stream().filter(trial -> !trial.pending()).toList())
+            .unboundedAttempts();
+    return "%s lost %s%s%s%s"
         .formatted(
             view.formatLabel(),
             Phrases.formatLoss(
@@ -64,6 +73,9 @@ record AnswerText(ProfileView view) {
                     ? "planted write"
                     : unit),
             totals.countConclusive() == 0 ? "" : " in " + Phrases.describeRounds(totals),
+            unboundedCount > 0 && Phrases.hasOnlyUnknownLoss(totals)
+                ? ", and an unknown number in " + formatCount(unboundedCount, "invalid attempt")
+                : "",
             remarks);
   }
 

@@ -11,12 +11,14 @@ import org.lossmeter.rules.campaign.AttemptRules;
 
 /** An attempt with the planned trial that it belongs to. */
 public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
-  /** Orders by lost writes, upper bound, verdict and longest downtime. */
+  /** Orders by lost writes, what else rules out a yes, upper bound, verdict and downtime. */
   public static final Comparator<AttemptEntry> WORST_FIRST =
       Comparator.comparing(
           AttemptEntry::attempt,
           Comparator.comparingLong(
                   (AttemptSummary attempt) -> -ProfileView.sumLossBounds(attempt).lower())
+              .thenComparing(attempt -> !AttemptRules.hasMissingAck(attempt))
+              .thenComparing(attempt -> !AttemptRules.isUnresolved(attempt))
               .thenComparingLong(attempt -> -ProfileView.sumLossBounds(attempt).upper())
               .thenComparing(AttemptRules::isReplaceable)
               .thenComparing(AttemptSummary::verdict)
@@ -37,6 +39,14 @@ public record AttemptEntry(TrialSummary trial, AttemptSummary attempt) {
 
   static String getLossStyle(Expectation expectation) {
     return expectation == Expectation.ZERO_LOSS ? Verdict.LOSS.getLabel() : "expected";
+  }
+
+  /** Returns a sentence with the reasons that make the attempt unresolved; empty if it is not. */
+  public String describeUnresolved() {
+    return AttemptRules.isUnresolved(attempt)
+        ? "Unresolved (%s): it may have hidden a loss."
+            .formatted(Phrases.describeUnresolvedReasons(attempt.reasons()))
+        : "";
   }
 
   /** Returns the CSS class of the attempt's verdict. */

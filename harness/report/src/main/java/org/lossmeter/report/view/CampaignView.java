@@ -32,6 +32,9 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
   /** The ID of the section whose table has an attempt's directory in its first column. */
   public static final String UNUSABLE_ATTEMPTS = "unusable";
 
+  /** The ID of the section of continued attempts, whose table begins likewise. */
+  public static final String CONTINUATIONS = "continuations";
+
   public static CampaignView of(CampaignReport report) {
     return new CampaignView(
         report,
@@ -147,6 +150,14 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
             "Invalid and inconclusive attempts",
             Block.ofTable("", tabulateUnusableAttempts())));
     sections.add(
+        Section.of(
+            CONTINUATIONS,
+            "Continuations",
+            Block.ofTable(
+                "",
+                ContinuationLink.tabulateAttempts(
+                    ContinuationLink.listLinks(report.result().trials())))));
+    sections.add(
         new Section(
             "settings",
             "Settings that ran",
@@ -203,7 +214,12 @@ public record CampaignView(CampaignReport report, List<ProfileView> profiles) {
     List<String> answered = report.result().profiles().stream().map(ProfileAnswer::name).toList();
     return report.result().changes().stream()
         .filter(change -> !answered.contains(change.profile()))
-        .map(change -> "Profile " + change.profile() + ": " + change.description())
+        .map(
+            change ->
+                "Profile "
+                    + Phrases.formatProfile(change.profile(), change.variant())
+                    + ": "
+                    + change.description())
         .toList();
   }
 

@@ -6,17 +6,20 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.result.AnswerObstacle;
+import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Forecast;
 import org.lossmeter.result.ProfileAssessment;
 import org.lossmeter.result.ProfileSummary;
 import org.lossmeter.result.ServerSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /** Words what stands between one profile and a yes. */
 public record ObstacleText(ProfileView view) {
-  /** Omits what further evidence would remove, if no further evidence can give a yes. */
+  /** Omits what further trials would remove, if no further evidence can give a yes. */
   String describeObstacles() {
     ProfileAssessment assessment = view.getAssessment();
     Forecast forecast = assessment.forecast();
@@ -24,7 +27,10 @@ public record ObstacleText(ProfileView view) {
         assessment.obstacles().stream()
             .filter(
                 obstacle ->
-                    forecast != null || obstacle.getRemedy() != AnswerObstacle.Remedy.MORE_EVIDENCE)
+                    forecast != null
+                        || obstacle.getRemedy() != AnswerObstacle.Remedy.MORE_EVIDENCE
+                        || obstacle == AnswerObstacle.UNSEALED_CAMPAIGNS
+                        || obstacle == AnswerObstacle.MISSING_CAMPAIGNS)
             .map(this::describeObstacle)
             .distinct()
             .toArray(String[]::new));
@@ -35,7 +41,8 @@ public record ObstacleText(ProfileView view) {
       case ASYNC_REPLICATION -> "Its primary waits for no replica, which rules out a yes.";
       case COMMIT_OVERRIDE -> "A yes is ruled out, because " + describeOverrides() + ".";
       case UNRESOLVED_ROUNDS, CALIBRATION_FAILED ->
-          "The findings rule out a yes, and further nights do not change that.";
+          "The findings rule out a yes, and further nights do not change that: %s."
+              .formatted(describeFindings());
       case MATCHING_FINDING ->
           "A yes is ruled out, because %s. If you have since repaired the servers in a way that their settings do not show, delete the earlier nights' manifests, and omit those nights from the report."
               .formatted(describeBlockers());
@@ -48,7 +55,10 @@ public record ObstacleText(ProfileView view) {
       case SERVERS_NOT_OBSERVED -> "No attempt has observed its servers.";
       case UNSEALED_CAMPAIGNS ->
           "A yes needs the seal of %s, because an unfinished attempt may have found a loss; wait for a running campaign, or continue a stopped one with --resume and the build that ran it."
-              .formatted(String.join(", ", view.getScope().unsealedIds()));
+                  .formatted(String.join(", ", view.getScope().unsealedIds()))
+              + (view.listPendingTrials().isEmpty()
+                  ? ""
+                  : " " + StringUtils.capitalize(view.describePendingTrials()) + ".");
       case MISSING_CAMPAIGNS ->
           "The report lacks campaign %s, which may have found a loss; add it to the report, or name it in --exclude."
               .formatted(String.join(", ", view.getScope().missingIds()));
@@ -108,6 +118,23 @@ public record ObstacleText(ProfileView view) {
                 .distinct())
         .flatMap(Function.identity())
         .collect(Collectors.joining(", and "));
+  }
+
+  private String describeFindings() {
+    return Phrases.joinNames(
+        Stream.concat(
+                view.getProfile().listAttempts().stream()
+                    .filter(AttemptRules::isUnresolved)
+                    .map(
+                        attempt ->
+                            "%s is unresolved (%s)"
+                                .formatted(
+                                    attempt.directory(),
+                                    Phrases.describeUnresolvedReasons(attempt.reasons()))),
+                view.listPoolAttempts().stream()
+                    .filter(AttemptSummary::hasFailedCalibration)
+                    .map(attempt -> "the calibration failed in " + attempt.directory()))
+            .toList());
   }
 
   private String describeMissingInputs() {

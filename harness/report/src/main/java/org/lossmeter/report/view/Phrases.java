@@ -20,6 +20,7 @@ import org.lossmeter.result.CalibrationOutcome;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.CampaignTotals;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.rules.campaign.SampleRules;
 
 /** Wording and number formats shared by all report formats. */
 public final class Phrases {
@@ -28,7 +29,7 @@ public final class Phrases {
    */
   public static final String NO_EVIDENCE = "no evidence";
 
-  private static final int MAX_NAMED_FAULTS = 4;
+  private static final int MAX_LISTED_NAMES = 4;
 
   private static final MathContext PERCENT_PRECISION = new MathContext(3, RoundingMode.CEILING);
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}]");
@@ -53,6 +54,14 @@ public final class Phrases {
    */
   public static String describeLoss(CampaignTotals totals) {
     String unresolved = describeUnresolved(totals).map(text -> ", " + text).orElse("");
+    if (totals.lossBounds() != null && hasOnlyUnknownLoss(totals)) {
+      return "%s lost in %s, unknown in %s%s"
+          .formatted(
+              formatBounds(totals.lossBounds()),
+              describeRounds(totals),
+              Numbers.formatCount(totals.unboundedAttempts(), "attempt"),
+              unresolved);
+    }
     if (totals.roundLoss() != null) {
       unresolved +=
           "; "
@@ -68,6 +77,13 @@ public final class Phrases {
         + " lost in "
         + describeRounds(totals)
         + unresolved;
+  }
+
+  /** Returns whether conclusive rounds lost nothing, and only other attempts' loss is unbounded. */
+  static boolean hasOnlyUnknownLoss(CampaignTotals totals) {
+    return !totals.hasUpperBound()
+        && totals.countConclusive() > 0
+        && LossBounds.ZERO.add(totals.lossBounds()).lower() == 0;
   }
 
   /**
@@ -94,9 +110,10 @@ public final class Phrases {
   /** Returns, for example, {@code 1 write}, {@code 3 to 7 writes} or {@code at least 3 writes}. */
   static String formatLoss(CampaignTotals totals, String noun) {
     LossBounds bounds = LossBounds.ZERO.add(totals.lossBounds());
-    long lastNumber = totals.hasUpperBound() ? bounds.upper() : bounds.lower();
-    return formatLoss(bounds, totals.hasUpperBound())
-        + (totals.hasUpperBound() || lastNumber > 0 ? " " : " of ")
+    boolean bounded = totals.hasUpperBound() || hasOnlyUnknownLoss(totals);
+    long lastNumber = bounded ? bounds.upper() : bounds.lower();
+    return formatLoss(bounds, bounded)
+        + (bounded || lastNumber > 0 ? " " : " of ")
         + noun
         + (lastNumber == 1 ? "" : "s");
   }
@@ -121,14 +138,14 @@ public final class Phrases {
     if (faults.size() == 1) {
       return "the fault " + faults.get(0);
     }
-    int omittedCount = faults.size() - MAX_NAMED_FAULTS;
-    return faults.stream()
-        .limit(MAX_NAMED_FAULTS)
-        .collect(
-            Collectors.joining(
-                ", ",
-                faults.size() + " faults (",
-                omittedCount > 0 ? " and " + omittedCount + " more)" : ")"));
+    return faults.size() + " faults (" + joinNames(faults) + ")";
+  }
+
+  /** Returns, for example, {@code a, b, c, d and 2 more}. */
+  public static String joinNames(List<String> names) {
+    int omittedCount = names.size() - MAX_LISTED_NAMES;
+    return names.stream().limit(MAX_LISTED_NAMES).collect(Collectors.joining(", "))
+        + (omittedCount > 0 ? " and " + Numbers.formatCount(omittedCount) + " more" : "");
   }
 
   /** Joins those of {@code sentences} that are not empty. */
@@ -205,6 +222,13 @@ public final class Phrases {
     return IntStream.range(0, reasons.size())
         .mapToObj(index -> reasons.get(index).getLabel() + ": " + details.get(index))
         .toList();
+  }
+
+  /** Returns the labels of those {@code reasons} that may hide a loss, or else of all. */
+  public static String describeUnresolvedReasons(List<Reason> reasons) {
+    List<Reason> hiding = reasons.stream().filter(SampleRules::mayHideLoss).toList();
+    return (hiding.isEmpty() ? reasons : hiding)
+        .stream().map(Reason::getLabel).distinct().collect(Collectors.joining(", "));
   }
 
   /** Replaces line breaks, terminal escapes and characters that XML forbids with spaces. */

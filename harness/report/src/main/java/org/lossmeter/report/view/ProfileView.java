@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Numbers;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.report.campaign.FaultLabels;
 import org.lossmeter.report.campaign.RecordedSettings;
@@ -170,6 +171,36 @@ public final class ProfileView {
         .toList();
   }
 
+  /** Returns the started trials whose evidence is not fully collected. */
+  public List<TrialSummary> listPendingTrials() {
+    return profile.trials().stream()
+        .filter(trial -> trial.pending() && !trial.attempts().isEmpty())
+        .toList();
+  }
+
+  /** Returns a clause that names the pending trials' attempts without counts; empty if none. */
+  public String describePendingTrials() {
+    List<TrialSummary> trials = listPendingTrials();
+    List<String> names = new ArrayList<>();
+    for (TrialSummary trial : trials) {
+      List<String> directories =
+          trial.attempts().stream()
+              .filter(attempt -> attempt.counts() == null)
+              .map(AttemptSummary::directory)
+              .toList();
+      names.addAll(directories.isEmpty() ? List.of(trial.trialId()) : directories);
+    }
+    return trials.isEmpty()
+        ? ""
+        : "the evidence of %s is still to be collected (%s)"
+            .formatted(Numbers.formatCount(trials.size(), "trial"), Phrases.joinNames(names));
+  }
+
+  /** Returns the attempts of every profile of the pool. */
+  List<AttemptSummary> listPoolAttempts() {
+    return TrialSummary.listAttempts(input.trials());
+  }
+
   public Timings computeTimings() {
     return Timings.ofAttempts(profile.listAttempts());
   }
@@ -200,7 +231,7 @@ public final class ProfileView {
   }
 
   Map<String, String> flattenSettings() {
-    return RecordedSettings.flattenSettings(settings);
+    return RecordedSettings.flattenEffectiveSettings(settings);
   }
 
   public String describeDatabase() {

@@ -11,11 +11,14 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.campaign.RoundClass;
+import org.lossmeter.rules.campaign.SampleRules;
 
 /** The wording of one round of {@code result}. */
 public record RoundView(TrialResult result, TrialResult.Round round) {
   static final Comparator<RoundView> WORST_FIRST =
       Comparator.comparingLong((RoundView view) -> -view.getBounds().lower())
+          .thenComparing(view -> !view.isUnresolved())
           .thenComparingLong(view -> -view.getBounds().upper())
           .thenComparing(view -> view.round.verdict().isConclusive())
           .thenComparingLong(view -> -view.findDowntime().orElse(0L));
@@ -23,7 +26,7 @@ public record RoundView(TrialResult result, TrialResult.Round round) {
   public static Table tabulateRounds(List<RoundView> rounds) {
     return new Table.Builder<>(rounds)
         .addText("Round", view -> Integer.toString(view.round.number()))
-        .addText("Verdict", view -> view.round.verdict().getLabel())
+        .addText("Verdict", RoundView::formatVerdict)
         .addNumbers("Lost", view -> Phrases.formatBounds(view.getBounds()))
         .addNumbers("Downtime", RoundView::formatDowntime)
         .addNumbers(
@@ -47,10 +50,20 @@ public record RoundView(TrialResult result, TrialResult.Round round) {
     return "Round %s: %s, %s lost, downtime %s%s"
         .formatted(
             round.number(),
-            round.verdict().getLabel(),
+            formatVerdict(),
             Phrases.formatBounds(getBounds()),
             formatDowntime(),
             cause.isEmpty() ? "" : "; " + cause);
+  }
+
+  /** An imported round is not classified again. */
+  boolean isUnresolved() {
+    return result.legacy() == null
+        && SampleRules.classifyRound(result, round) == RoundClass.UNRESOLVED;
+  }
+
+  private String formatVerdict() {
+    return round.verdict().getLabel() + (isUnresolved() ? " (unresolved)" : "");
   }
 
   private String describeCause() {

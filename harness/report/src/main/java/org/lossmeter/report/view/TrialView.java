@@ -18,12 +18,15 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.result.Anomaly;
+import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
+import org.lossmeter.result.FinishedPart;
 import org.lossmeter.result.LossWindow;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.result.WindowSummary;
+import org.lossmeter.rules.campaign.AttemptRules;
 
 /** The sentences and tables that the text and HTML reports of a trial share. */
 public record TrialView(TrialResult result) {
@@ -55,12 +58,32 @@ public record TrialView(TrialResult result) {
         + formatCount(bounds.lower())
         + " to "
         + formatCount(bounds.upper())
-        + (bounds.lower() == bounds.upper() && hasJudgedBounds() ? " (exact)." : ".")
+        + (bounds.lower() == bounds.upper() && hasJudgedBounds() && listUnresolvedRounds().isEmpty()
+            ? " (exact)."
+            : ".")
         + (counts.acknowledgedLogOnly() == 0
             ? ""
             : " The new primary has "
                 + formatCount(counts.acknowledgedLogOnly(), "acknowledged write")
                 + " only in its log, which no query returns.");
+  }
+
+  private List<RoundView> listUnresolvedRounds() {
+    return result.listJudgedRounds().stream()
+        .map(round -> new RoundView(result, round))
+        .filter(RoundView::isUnresolved)
+        .toList();
+  }
+
+  /** Returns whether the attempt continues another, or left rounds for a continuation. */
+  public boolean belongsToChain() {
+    if (result.trial() == null || result.legacy() != null) {
+      return false;
+    }
+    AttemptEvidence evidence = AttemptRules.assessAttempt(result, /* measuredRate= */ null);
+    FinishedPart finished = evidence.finishedPart();
+    return evidence.continuation() != null
+        || (finished != null && finished.roundCount() < evidence.rounds().planned());
   }
 
   private boolean hasJudgedBounds() {
@@ -92,15 +115,30 @@ public record TrialView(TrialResult result) {
     return Timings.of(List.of(result.diagnosis())).describeTimings();
   }
 
-  /** Returns how many rounds had each verdict; empty for a single round. */
+  /** Counts several rounds by verdict, and names the unresolved ones. */
   public String describeRounds() {
     Map<Verdict, Long> counts = new TreeMap<>();
     result.listJudgedRounds().forEach(round -> counts.merge(round.verdict(), 1L, Long::sum));
     return namesRounds()
         ? counts.entrySet().stream()
             .map(entry -> formatCount(entry.getValue()) + " " + entry.getKey().getLabel())
-            .collect(Collectors.joining(", ", "Rounds: ", "." + describeReducedRate()))
-        : describeReducedRate().strip();
+            .collect(
+                Collectors.joining(
+                    ", ", "Rounds: ", "." + describeUnresolvedRounds() + describeReducedRate()))
+        : (describeUnresolvedRounds() + describeReducedRate()).strip();
+  }
+
+  private String describeUnresolvedRounds() {
+    List<String> names =
+        listUnresolvedRounds().stream()
+            .map(
+                view ->
+                    "round %s (%s)"
+                        .formatted(
+                            view.round().number(),
+                            Phrases.describeUnresolvedReasons(view.round().reasons())))
+            .toList();
+    return names.isEmpty() ? "" : " Unresolved: " + Phrases.joinNames(names) + ".";
   }
 
   private String describeReducedRate() {
@@ -111,7 +149,7 @@ public record TrialView(TrialResult result) {
             .formatted(formatCount(roundCount, "round"));
   }
 
-  private boolean namesRounds() {
+  public boolean namesRounds() {
     return hasRounds() || !result.keptRounds().isEmpty();
   }
 
@@ -172,9 +210,9 @@ public record TrialView(TrialResult result) {
     return new Block("", "", paragraphs, Table.EMPTY, null);
   }
 
-  /** Returns the rounds by loss bounds, then verdict, then downtime: the worst first. */
+  /** Returns the judged rounds by loss, then verdict, then downtime: the worst first. */
   public List<RoundView> listRounds() {
-    return result.rounds().stream()
+    return result.listJudgedRounds().stream()
         .map(round -> new RoundView(result, round))
         .sorted(RoundView.WORST_FIRST)
         .toList();
@@ -267,18 +305,21 @@ public record TrialView(TrialResult result) {
     return createRerunCommand().map(command -> command.formatCommand(formatOutputName()));
   }
 
-  /** Returns the command that replays each round, in order; none if they cannot be built. */
-  public List<String> listReplayCommands() {
-    return createRerunCommand().stream()
-        .flatMap(
+  /** Returns the command that replays each judged round, by number; none if it cannot be built. */
+  public Map<Integer, String> indexReplayCommands() {
+    return createRerunCommand()
+        .map(
             command ->
-                result.rounds().stream()
-                    .map(
-                        round ->
-                            command
-                                .selectRound(round.number())
-                                .formatCommand(formatOutputName() + "-" + round.number())))
-        .toList();
+                result.listJudgedRounds().stream()
+                    .map(TrialResult.Round::number)
+                    .collect(
+                        Collectors.toMap(
+                            number -> number,
+                            number ->
+                                command
+                                    .selectRound(number)
+                                    .formatCommand(formatOutputName() + "-" + number))))
+        .orElse(Map.of());
   }
 
   private Optional<RerunCommand> createRerunCommand() {
@@ -293,7 +334,7 @@ public record TrialView(TrialResult result) {
   /** Returns each table that has content, the most informative first. */
   public List<Section> listTables(int rowLimit) {
     List<Section> sections = new ArrayList<>();
-    if (hasRounds()) {
+    if (namesRounds()) {
       sections.add(
           Section.of(
               "rounds",
