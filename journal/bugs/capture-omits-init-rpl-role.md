@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** The MySQL adapter's `CapturedFactsTest.optionsWithoutAnOriginAreCaptured`.
+
+One round does not always show the loss, with the option from a file or from a capture: it depends on where the kill falls. Trials of one round on the capture lost writes in 4 of 8 runs.
