@@ -3,8 +3,10 @@ package org.lossmeter.cli;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.lossmeter.common.Json;
+import org.lossmeter.coordinator.attempt.UnrecordedAttempt;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.report.TrialText;
@@ -34,7 +36,11 @@ final class AnalyzeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    TrialResult result = TrialAnalyzer.analyze(TrialFiles.locateRecording(directory));
+    Optional<UnrecordedAttempt> unrecorded = UnrecordedAttempt.openDirectory(directory);
+    TrialResult result =
+        unrecorded.isPresent()
+            ? unrecorded.get().analyzeFindings()
+            : TrialAnalyzer.analyze(TrialFiles.locateRecording(directory));
     if (format == Format.JSON) {
       try (Writer output = StandardOutput.openWriter()) {
         Json.writeIndented(result.toDocument(), output);

@@ -83,7 +83,8 @@ final class CompareCommand implements Callable<Integer> {
         return VerifyCommand.reportProblems(directory, problems);
       }
       selections.add(
-          new CampaignComparison.Selection(directory, operand.profile(), snapshot.result()));
+          new CampaignComparison.Selection(
+              directory, operand.profile(), snapshot.reviseAnswers(directory).result()));
     }
     CampaignComparison comparison = CampaignComparison.of(selections.get(0), selections.get(1));
     StandardOutput.printText(

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.coordinator.attempt.UnrecordedAttempt;
 import org.lossmeter.recording.DamagedRecordingException;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.Invalidity;
@@ -51,6 +52,10 @@ final class WritesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Optional<UnrecordedAttempt> unrecorded = UnrecordedAttempt.openDirectory(directory);
+    if (unrecorded.isPresent()) {
+      return listWrites(unrecorded.get().createRecording(), /* importer= */ null);
+    }
     Path recordingDirectory = TrialFiles.locateRecording(directory);
     LegacyImporter importer;
     Recording recording;
@@ -63,6 +68,11 @@ final class WritesCommand implements Callable<Integer> {
     } catch (DamagedRecordingException e) {
       return reportInvalidity(e.toInvalidity());
     }
+    return listWrites(recording, importer);
+  }
+
+  private int listWrites(Recording recording, @Nullable LegacyImporter importer)
+      throws IOException {
     Optional<Invalidity> invalidity = VerdictRules.findInvalidity(recording.trial());
     if (invalidity.isPresent()) {
       if (selection == WriteListing.Selection.LOST && importer != null) {

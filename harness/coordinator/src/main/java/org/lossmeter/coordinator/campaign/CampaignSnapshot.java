@@ -99,6 +99,16 @@ public record CampaignSnapshot(
     return missing;
   }
 
+  /** See {@link RecordedCampaigns#reviseAnswers}. */
+  public CampaignSnapshot reviseAnswers(Path campaignDirectory) throws IOException {
+    return new CampaignSnapshot(
+        published,
+        RecordedCampaigns.reviseAnswers(campaignDirectory, result),
+        running,
+        omissions,
+        problems);
+  }
+
   /** Checks {@code published} against the recordings, and returns one line for each mismatch. */
   public List<String> verifyResults(Path campaignDirectory) throws IOException {
     return (running

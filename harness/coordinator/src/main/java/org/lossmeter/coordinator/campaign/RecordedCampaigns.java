@@ -11,8 +11,10 @@ import java.util.TreeMap;
 import org.lossmeter.control.CampaignManifest;
 import org.lossmeter.coordinator.attempt.JsonFiles;
 import org.lossmeter.report.CampaignInfo;
+import org.lossmeter.report.CampaignPool;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.report.EarlierCampaign;
+import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignSeal;
 
 /** What the manifests on this machine add to the campaigns that a command reads without agents. */
@@ -55,6 +57,21 @@ public final class RecordedCampaigns {
             identity.get(),
             StateDirectory.findManifest(identity.get().campaignId()).stream().toList())
         .resolveTargetBound();
+  }
+
+  /**
+   * Returns {@code result} as {@code report} would give it, if a yes in it may be outdated by a
+   * finding or a bound that the manifests state.
+   */
+  public static CampaignResult reviseAnswers(Path directory, CampaignResult result)
+      throws IOException {
+    if (result.profiles().stream().noneMatch(profile -> profile.answer() == Answer.YES)) {
+      return result;
+    }
+    CampaignPool pool = new CampaignPool(directory);
+    pool.addCampaign(directory, result);
+    listCampaigns(List.of(directory), List.of(result)).forEach(pool::addKnownCampaign);
+    return pool.buildReport(findLatestBound(directory, result)).result();
   }
 
   /**

@@ -56,7 +56,8 @@ public record StatusReading(
     CampaignSnapshot snapshot =
         CampaignSnapshot.read(directory, running, running ? progress : null);
     return Optional.of(
-        new StatusReading(snapshot, progress, snapshot.listMissingEvidence(directory)));
+        new StatusReading(
+            snapshot.reviseAnswers(directory), progress, snapshot.listMissingEvidence(directory)));
   }
 
   public State decideState() {

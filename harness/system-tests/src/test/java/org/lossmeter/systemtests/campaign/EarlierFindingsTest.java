@@ -68,6 +68,11 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
     fixture.awaitFinding(monday, "monday");
     monday.killProcess();
 
+    String attempt = fixture.findFirstAttempt("monday").toString();
+    assertThat(fixture.runCommand(4, "analyze", attempt)).contains("lost at least 7");
+    assertThat(fixture.runCommand(4, "writes", attempt).lines())
+        .filteredOn(line -> line.contains(",acknowledged,"))
+        .hasSize(7);
     fixture.runCommand(5, "campaign", "campaign.yaml", "--output=local");
 
     assertThat(listKnownLosses("local")).containsExactly(7L);
@@ -158,6 +163,10 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
     fixture.startCampaign("night", "--resume", "--bound=50%").awaitExit(0);
 
     fixture.runCommand(5, "report", "backup", "--require=yes");
+    assertThat(fixture.readStatus("backup")).contains("safe: not yet");
+    assertThat(fixture.runCommand(0, "compare", "backup", "night", "--format=json"))
+        .contains("\"not_yet\"")
+        .doesNotContain("\"yes\"");
     deleteDirectory("state");
     for (String output : List.of("rebuilt", "backup")) {
       fixture.startCampaign(output, "--id=night", "--require=yes").awaitExit(5);
