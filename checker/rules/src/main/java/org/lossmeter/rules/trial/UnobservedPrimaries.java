@@ -137,7 +137,8 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
 
   /**
    * The connections before and after a marker have different origins, so one without an earlier ack
-   * may be new. A proxy keeps a connection over a restart, and a retry has an earlier number.
+   * may be new. A proxy keeps a connection over a restart, and a probe's retry has an earlier
+   * number.
    */
   private boolean mayConnectAfter(AckOrigin origin, StepObservation step) {
     IdentitySet writes = acks.getAcks(origin);
@@ -149,7 +150,7 @@ record UnobservedPrimaries(RoundRules round, PrimaryAcks acks) {
     boolean mayMixConnections =
         origin.term().isEmpty() || round.rounds().recording.trial().mayPoolConnections();
     return mayRestart(step, origin.node())
-        && (acks.order.hasRetries()
+        && ((acks.order.hasRetries() && !round.getSlots().selectProbeWrites(writes).isEmpty())
             || (mayMixConnections && !acks.order.selectWritesAfter(writes, step).isEmpty()));
   }
 

@@ -146,6 +146,27 @@ class UnobservedPrimariesTest {
     assertBounds(builder.reconcile(), 0, upper);
   }
 
+  /** An application's origins name only a node. */
+  @ParameterizedTest
+  @CsvSource({"0, false, true", "2, false, true", "2, true, false"})
+  void probesRetriesDoNotDateAnApplicationsAck(int retryCount, boolean lateAck, boolean exact) {
+    RoundsBuilder trial = new RoundsBuilder(1, 2);
+    trial.applicationClientCount = 1;
+    trial.retryCount = retryCount;
+    AckOrigin probeOrigin = trial.origin;
+    trial.origin = new AckOrigin(FIRST, "", "");
+    trial.sendWrites(1, 1, Outcome.ACKNOWLEDGED);
+    trial.origin = probeOrigin;
+    silenceFirstNode(trial);
+    trial.addStep("external", FIRST, 3_050);
+    if (lateAck) {
+      trial.origin = new AckOrigin(FIRST, "", "");
+      trial.sendWrites(1, 1, Outcome.ACKNOWLEDGED);
+    }
+
+    assertThat(trial.reconcile().lossBounds().upper() == 0).isEqualTo(exact);
+  }
+
   @ParameterizedTest
   @CsvSource({", false, 0", "proxy, false, 21", ", true, 21"})
   void oldConnectionWithoutAProcessReachesARestartOnlyBehindAnEndpoint(
