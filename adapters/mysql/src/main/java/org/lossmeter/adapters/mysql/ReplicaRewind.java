@@ -172,7 +172,10 @@ final class ReplicaRewind implements AutoCloseable {
     }
   }
 
-  /** Returns false if the node is empty, or its GTIDs would not show what it lacks. */
+  /**
+   * Returns false if the node is empty or applies nothing, or if its GTIDs would not show what it
+   * lacks.
+   */
   private boolean followPrimary(long term) throws IOException {
     ReplicationState replication = queryReplication();
     // A failover tool's primaries share one MariaDB domain, in which a node that is ahead skips.
@@ -187,7 +190,7 @@ final class ReplicaRewind implements AutoCloseable {
       return false;
     }
     admin.repoint(node, term, primary);
-    return true;
+    return queryReplication().applying();
   }
 
   /** A later round would count each row that the copy omitted as a lost write. */
