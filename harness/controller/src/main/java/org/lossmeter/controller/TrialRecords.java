@@ -51,8 +51,13 @@ public record TrialRecords(TrialContext context, List<ServerObservation> servers
         .build();
   }
 
-  /** Returns a record without the seal and the results of the final read. */
-  public TrialRecord createRecord(TrialSettings settings, Observations observations) {
+  /**
+   * Returns a record with the measured rate, but without the seal and the results of the final
+   * read.
+   */
+  public TrialRecord createRecord(TrialSettings planned, Observations observations) {
+    Long measuredRate = context.workers().getMeasuredRate();
+    TrialSettings settings = measuredRate == null ? planned : planned.withRate(measuredRate);
     return TrialRecordBuilder.builder()
         .formatVersion(TrialRecord.FORMAT_VERSION)
         .buildVersion(BuildInfo.getVersion())

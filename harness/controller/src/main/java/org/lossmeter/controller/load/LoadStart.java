@@ -124,6 +124,7 @@ public final class LoadStart {
   private void adoptChoice(RateChoice choice) {
     settings = settings.withRate(choice.rate());
     originMillis = choice.counters().millis();
+    workers.setMeasuredRate(choice.rate());
     workers.setSchedule(choice.schedule());
     workers.setBaseline(choice.counters());
   }

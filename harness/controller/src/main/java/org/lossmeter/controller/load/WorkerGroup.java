@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
@@ -55,6 +56,7 @@ public final class WorkerGroup {
   private final WorkerSilence silence;
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private LoadObservation baseline = LoadObservation.ZERO;
+  private @Nullable Long measuredRate;
 
   private final NavigableMap<Long, LoadObservation> recentObservations = new TreeMap<>();
 
@@ -180,6 +182,15 @@ public final class WorkerGroup {
     CompletableFuture<Void> firstAck = new CompletableFuture<>();
     workers.values().forEach(worker -> worker.awaitAck(node).thenAccept(firstAck::complete));
     return firstAck;
+  }
+
+  /** Returns null unless the search of {@code load.rate: auto} has ended. */
+  public @Nullable Long getMeasuredRate() {
+    return measuredRate;
+  }
+
+  void setMeasuredRate(long rate) {
+    measuredRate = rate;
   }
 
   /** Makes every later observation count from {@code newBaseline}. */

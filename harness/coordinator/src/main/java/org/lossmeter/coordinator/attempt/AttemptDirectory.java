@@ -19,6 +19,7 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RecordingReader;
 import org.lossmeter.recording.RecordingWriter;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
 import org.lossmeter.result.AttemptSummary;
@@ -88,8 +89,14 @@ public record AttemptDirectory(Path path) {
   Recording createInvalidRecording(AttemptInfo info, Invalidity invalidity, List<Event> events)
       throws IOException {
     try {
-      return UncommittedHistory.createRecording(
-          info.createInvalidRecord(invalidity), events, new SegmentStore(path));
+      SegmentStore segments = new SegmentStore(path);
+      TrialRecord trial = info.createInvalidRecord(invalidity);
+      // Only the segments have the rate that the controller measured.
+      Optional<SegmentId> first = segments.getIndex().findLatest(1);
+      if (info.settings().load().autoRate() && first.isPresent()) {
+        trial = trial.withSettings(segments.loadSegment(first.get()).trial().settings());
+      }
+      return UncommittedHistory.createRecording(trial, events, segments);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

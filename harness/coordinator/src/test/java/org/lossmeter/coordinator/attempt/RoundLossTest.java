@@ -18,8 +18,10 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
+import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.history.SyntheticHistory;
 import org.lossmeter.rules.trial.InvalidityRules;
@@ -93,6 +95,18 @@ class RoundLossTest {
     Invalidity reason = new AttemptDirectory(directory).recordAbort(lostAgent, reportedRound);
 
     assertThat(abortAttempt(reason).keptRounds()).hasSize(expectedRoundCount);
+  }
+
+  @Test
+  void keptRoundsHaveTheRateThatTheControllerMeasured() throws IOException {
+    TrialSettings planned = SettingsLoader.load(null, List.of("load.rate=auto"), 2);
+    storeSegment(new SyntheticHistory(planned.withRate(700)).closeRound(0));
+
+    new AttemptInfo("attempt", Map.of(AutoRate.LIMIT_LABEL, "1000"), planned, Map.of())
+        .writeInvalidRecording(directory, InvalidityRules.COORDINATOR_EXIT, List.of());
+
+    assertThat(AttemptReader.readSummary(directory, directory).evidence().measuredRate())
+        .isEqualTo(700);
   }
 
   /** Each call opens the store anew, as a restarted process does. */

@@ -11,6 +11,8 @@ import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
+import org.lossmeter.result.Counts;
+import org.lossmeter.result.FinishedPart;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.Verdict;
 import org.lossmeter.settings.TrialSettings;
@@ -211,6 +213,21 @@ class TrialQueueTest {
 
     assertThat(queue.countFinishedTrials()).isOne();
     assertThat(queue.countPlannedTrials()).isOne();
+  }
+
+  @Test
+  void keptRoundsOfAnInvalidAttemptFixTheRateOfTheirProfile() {
+    queue =
+        new TrialQueue(
+            CampaignPlanTest.loadPlan(
+                "{repeats: 3, faults: [pause], settings: {load.rate: auto}, profiles: {a: {}}}"));
+
+    recordResult(1, Verdict.INVALID, SUSTAINED.withFinishedPart(new FinishedPart(1, Counts.ZERO)));
+
+    assertThat(queue.listQueuedTrials())
+        .isNotEmpty()
+        .allMatch(
+            trial -> trial.settings().load().rate() == 700 && !trial.settings().load().autoRate());
   }
 
   private void recordResult(int number, Verdict verdict) {

@@ -222,6 +222,18 @@ class LoadObservationTest {
     assertThat(faultStart.skipped()).isZero();
   }
 
+  @Test
+  void segmentsHaveTheMeasuredRate() {
+    FakeTrial trial = new FakeTrial("load.rate=auto", "fault.count=2");
+    trial.worker.capacity = 4_000;
+
+    TrialRecord record = trial.runToRecording();
+
+    assertThat(trial.agent.segments.listSegments())
+        .isNotEmpty()
+        .allMatch(segment -> segment.recording().trial().settings().equals(record.settings()));
+  }
+
   private static TrialRecord runDegradedTrial(FakeTrial trial) {
     TrialRecord record = trial.runToRecording();
     assertThat(record.invalidity()).isNull();
