@@ -1,7 +1,11 @@
 package org.lossmeter.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
 
@@ -14,14 +18,35 @@ import org.lossmeter.common.Sha256;
  * @param digest identifies the attempts under this seal and all earlier ones of the directory
  * @param recordingCount how many of those attempts have counts
  * @param remainingTrialCount the trials that the deadline left for a follow-up
+ * @param attemptsWithKeptRounds the IDs of the attempts without counts whose rounds are evidence,
+ *     sorted; empty in a seal of 0.4.0
  */
 public record CampaignSeal(
     String campaignId,
     String sealedAt,
     String digest,
     int recordingCount,
-    int remainingTrialCount) {
+    int remainingTrialCount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> attemptsWithKeptRounds) {
   private static final char FOLLOW_UP_SEPARATOR = '/';
+
+  public CampaignSeal(
+      String campaignId,
+      String sealedAt,
+      String digest,
+      int recordingCount,
+      int remainingTrialCount) {
+    this(campaignId, sealedAt, digest, recordingCount, remainingTrialCount, List.of());
+  }
+
+  public static List<String> listAttemptsWithKeptRounds(List<AttemptSummary> attempts) {
+    return attempts.stream()
+        .filter(attempt -> attempt.counts() == null && attempt.evidence().finishedPart() != null)
+        .flatMap(attempt -> Stream.ofNullable(attempt.attemptId()))
+        .sorted()
+        .toList();
+  }
 
   /**
    * Returns the ID of what follows {@code seals}: {@code firstId}, then {@code firstId/2} and so

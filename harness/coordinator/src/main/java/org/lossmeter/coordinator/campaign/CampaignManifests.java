@@ -150,11 +150,16 @@ public final class CampaignManifests {
   void sealCampaign(Supplier<List<String>> collectedAttemptIds) throws IOException {
     List<AttemptSummary> results = queue.listResults();
     String digest = CampaignSeal.computeDigest(results);
+    List<String> keptIds = CampaignSeal.listAttemptsWithKeptRounds(results);
     List<CampaignSeal> seals = new ArrayList<>(manifest.seals());
     if (!manifest.open()
         && !manifest.historyMissing()
         && !queue.getFindings().exceedsManifest(manifest)
-        && seals.stream().anyMatch(seal -> seal.digest().equals(digest))) {
+        && seals.stream()
+            .anyMatch(
+                seal ->
+                    seal.digest().equals(digest)
+                        && seal.attemptsWithKeptRounds().containsAll(keptIds))) {
       publishManifest();
     } else if (manifest.historyMissing() || queue.hasUncollectedAttempt()) {
       publishUpdate(manifest.withOpen(true));
@@ -165,7 +170,8 @@ public final class CampaignManifests {
               Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
               digest,
               (int) results.stream().filter(result -> result.counts() != null).count(),
-              isComplete() ? 0 : queue.countQueuedTrials()));
+              isComplete() ? 0 : queue.countQueuedTrials(),
+              keptIds));
       publishUpdate(
           manifest
               .with()

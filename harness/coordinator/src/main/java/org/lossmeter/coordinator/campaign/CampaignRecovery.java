@@ -137,6 +137,13 @@ final class CampaignRecovery implements AutoCloseable {
           }
         });
     ResumeCheck.requireSealedRecordings(manifests.listSeals(), recordedIds.size());
+    Set<String> availableIds = new HashSet<>();
+    summaries.forEach(summary -> availableIds.add(summary.attemptId()));
+    stored.values().stream()
+        .filter(StoredAttempt::hasSegments)
+        .forEach(attempt -> availableIds.add(attempt.plan().attemptId()));
+    availableIds.addAll(recordedIds);
+    ResumeCheck.requireSealedRounds(manifests.listSeals(), availableIds);
     adoptUncollected(listings);
   }
 

@@ -99,6 +99,22 @@ final class ResumeCheck {
   }
 
   /**
+   * @throws UsageException if {@code availableIds} lacks an invalid attempt whose rounds one of
+   *     {@code seals} covers
+   */
+  static void requireSealedRounds(List<CampaignSeal> seals, Set<String> availableIds) {
+    for (CampaignSeal seal : seals) {
+      for (String attemptId : seal.attemptsWithKeptRounds()) {
+        if (!availableIds.contains(attemptId)) {
+          throw new UsageException(
+              "cannot resume: campaign %s was sealed at %s with the finished rounds of attempt %s, but neither the output directory nor a reachable agent holds them; restore its directory or its machines, or start a campaign with another ID in an empty directory"
+                  .formatted(seal.campaignId(), seal.sealedAt(), attemptId));
+        }
+      }
+    }
+  }
+
+  /**
    * Returns the {@code attempt.json} of each attempt directory that has one.
    *
    * @throws UsageException if a directory's evidence cannot be assigned to exactly one attempt of

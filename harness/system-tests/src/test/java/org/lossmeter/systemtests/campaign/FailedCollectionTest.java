@@ -21,6 +21,7 @@ import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.CampaignResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.systemtests.LossmeterProcess;
 
 /** A failure between the coordinator and its agents may delay a result, but never changes it. */
@@ -56,10 +57,15 @@ class FailedCollectionTest extends SimulatedCampaignFixture {
 
     SimulatedController second = awaitNextController();
     AttemptDirectory files = findDirectory(first);
-    assertThat(files.isUnobserved()).isEqualTo(failure != Failure.NONE);
+    // On a slow machine, the partition may last until its agents are lost and block nothing.
+    assertThat(files.isUnobserved() || campaign.readStderr().contains(" is lost"))
+        .isEqualTo(failure != Failure.NONE);
     fleet.failCallsEverywhere();
     for (Endpoint agent : failure == Failure.PARTITION ? holders : List.<Endpoint>of()) {
       fleet.reconnectAgent(agent);
+    }
+    for (Endpoint agent : holders) {
+      campaign.waitUntil(() -> findMachineState(agent) != MachineStatus.State.UNREACHABLE);
     }
     // The second attempt still runs, so this needs a collection before the campaign's end.
     campaign.waitUntil(() -> !files.isUnobserved());
@@ -145,6 +151,25 @@ class FailedCollectionTest extends SimulatedCampaignFixture {
 
     campaign.awaitExit(0);
     assertThat(fixture.readVerdicts("out")).containsExactly(List.of(Verdict.ZERO_LOSS));
+  }
+
+  @Test
+  void rebuildNeedsTheKeptRoundsOfASealedCampaign() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNamedCampaign("out", "night");
+    SimulatedController controller = awaitNextController();
+    controller.beginFault();
+    controller.publishRound(1, 0, controller.getPlan().getAgents());
+    controller.abortAttempt(
+        InvalidityRules.describeLostAgents("lost")
+            .withMajorityConfirmed(true)
+            .withCollectedRounds(1));
+    campaign.awaitStderr("was sealed");
+    campaign.getHandle().onExit().join();
+    pruneAgents();
+
+    assertThat(startCollection("rebuilt", "night").awaitExit(2).readStderr())
+        .contains("the finished rounds of attempt " + controller.getPlan().attemptId());
   }
 
   @Test
