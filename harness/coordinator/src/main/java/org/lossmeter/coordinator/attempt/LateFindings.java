@@ -29,6 +29,8 @@ import org.lossmeter.result.TrialResult;
 /** Collects what a machine delivers after an attempt's invalid recording was written. */
 public final class LateFindings {
   /**
+   * The result of one collection.
+   *
    * @param amended the new result, if the recording lacked anything
    * @param complete whether the attempt needs no further collection
    */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,8 @@ final class RunningAttempts implements AutoCloseable {
   private final Map<AttemptKey, AttemptRunner> runners = new TreeMap<>(AttemptKey.ORDER);
   private final Map<AttemptKey, Handle> handles = new HashMap<>();
   private final Map<String, Cancellation> cancellationsByProfile = new HashMap<>();
-  private final Map<Future<Completion>, AttemptKey> keysByFuture = new HashMap<>();
+  private final IdentityHashMap<Future<Completion>, AttemptKey> keysByFuture =
+      new IdentityHashMap<>();
 
   /** What ended each attempt whose thread failed. Their trials stay pending. */
   private final Map<AttemptKey, Throwable> failures = new LinkedHashMap<>();
