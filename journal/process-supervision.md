@@ -27,7 +27,7 @@ A process that was orphaned between two polls used to be missed, so a signal ste
 a random soft `RLIMIT_LOCKS`, which Linux does not enforce, and each signal and exit looks for that value among the children of the agent's
 ancestors. A session or an environment variable would not identify a daemon: `pg_ctl` and `redis-server --daemonize` call `setsid`, and both
 servers overwrite their environment with a title. A subreaper would have to be the server itself, and PostgreSQL treats an unknown child's
-failure as a crash. Hooks get no tag, because they may start servers on purpose. If the agent dies first, the watchdog still misses such a process.
+failure as a crash. Hooks get no tag, because they may start servers on purpose. The watchdog [looks for the tag too](bugs/daemon-outlives-agent.md).
 
 Reasoned and not built: cgroups and PID namespaces cover every case but need privileges that many
 containers lack; killing a process group misses children that call `setsid`.

@@ -57,12 +57,18 @@ public final class OrphanWatchdog implements AutoCloseable {
     }
   }
 
+  /** Registers every process that has or will inherit {@code tag}. */
+  synchronized void registerTag(TreeTag tag) throws IOException {
+    ensureWatchdog();
+    Files.write(resolveTag(tag), new byte[0]);
+  }
+
+  synchronized void unregisterTag(TreeTag tag) throws IOException {
+    Files.deleteIfExists(resolveTag(tag));
+  }
+
   synchronized void registerProcess(ProcessHandle handle) throws IOException {
-    if (watchdog == null || !watchdog.isAlive()) {
-      String owner = findIdentity(ProcessHandle.current()).orElseThrow();
-      Files.write(directory.resolve(OWNER_PREFIX + owner), new byte[0]);
-      watchdog = startWatchdog();
-    }
+    ensureWatchdog();
     Optional<String> identity = findIdentity(handle);
     if (identity.isPresent()) {
       registrations.put(handle, Files.write(directory.resolve(identity.get()), new byte[0]));
@@ -84,6 +90,18 @@ public final class OrphanWatchdog implements AutoCloseable {
       for (Path ownerFile : listOwnerFiles()) {
         Files.delete(ownerFile);
       }
+    }
+  }
+
+  private Path resolveTag(TreeTag tag) {
+    return directory.resolve("tag-" + tag.value());
+  }
+
+  private void ensureWatchdog() throws IOException {
+    if (watchdog == null || !watchdog.isAlive()) {
+      String owner = findIdentity(ProcessHandle.current()).orElseThrow();
+      Files.write(directory.resolve(OWNER_PREFIX + owner), new byte[0]);
+      watchdog = startWatchdog();
     }
   }
 

@@ -54,6 +54,13 @@ final class ProcessTree implements ProcessSet {
     this.hasDescendants = hasDescendants;
     this.watchdog = watchdog;
     addMember(root.toHandle());
+    try {
+      if (tag != null) {
+        watchdog.registerTag(tag);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot register the tag of process {}: {}", root.pid(), e.toString());
+    }
     exit = root.onExit().thenRunAsync(this::removeMembers, BlockingTasks.EXECUTOR);
   }
 
@@ -214,6 +221,9 @@ final class ProcessTree implements ProcessSet {
           watchdog.unregisterProcess(member);
         }
         members.clear();
+        if (tag != null) {
+          watchdog.unregisterTag(tag);
+        }
       }
     } catch (IOException e) {
       LOGGER.warn("cannot unregister the processes {} from the orphan watchdog", members, e);

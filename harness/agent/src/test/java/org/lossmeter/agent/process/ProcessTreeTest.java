@@ -2,6 +2,7 @@ package org.lossmeter.agent.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -54,6 +55,25 @@ class ProcessTreeTest {
 
       assertThat(ProcessStat.readThreads(orphan)).allMatch(ProcessStat::hasExited);
     }
+  }
+
+  @Test
+  void watchdogEndsADaemonThatNoSampleHasSeen() throws IOException {
+    OrphanWatchdog watchdog = new OrphanWatchdog(directory);
+    ProcessTree tree = startWithOrphan("setsid env -i sleep 300", watchdog);
+    ProcessHandle orphan = readOrphan(tree);
+    await().until(() -> orphan.info().command().orElse("").endsWith("sleep"));
+
+    // The monitor keeps the tree from ending its members, as the death of the agent does.
+    synchronized (tree) {
+      watchdog.close();
+      await()
+          .until(() -> ProcessStat.readThreads(orphan).stream().allMatch(ProcessStat::hasExited));
+      assertThat(directory).isEmptyDirectory();
+    }
+    tree.awaitExit().join();
+    // The end of the tree may have started another watchdog.
+    watchdog.close();
   }
 
   /** The subshell has exited before the root prints the PID of the subshell's child. */
