@@ -40,7 +40,7 @@ does not say so. That is the original bug again. So a clean-up that no coordinat
 lossmeter's sessions. Unreachable nodes no longer block it, because the attempt's own fault is their usual cause. Before each attempt,
 the coordinator also has every reachable agent finish its pending clean-ups.
 
-A replaced owner that was only paused or partitioned can still run its attempt's fault hooks. The manual states that limit.
+A replaced owner that was only paused or partitioned could still run its attempt's fault hooks. It now [asks the attempt's agents](bugs/paused-owner-runs-hooks.md) first.
 
 ## Tests
 

@@ -1,6 +1,8 @@
 package org.lossmeter.adapter;
 
 import java.io.IOException;
+import java.util.List;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ToolDefinition;
@@ -21,4 +23,9 @@ public interface LocalTool {
    * it when the first node is the primary of all others. Idempotent.
    */
   void setUpProcess(ProcessConfiguration process, NodeLauncher launcher) throws IOException;
+
+  /** Returns the passwords that the tool's programs get, which the agent masks in their logs. */
+  default List<String> listPasswords(AttemptPlan plan) {
+    return List.of();
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
 import org.lossmeter.control.ClusterOwnership.Assignment;
 import org.lossmeter.control.Credentials;
+import org.lossmeter.control.FileArea;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
@@ -36,6 +38,8 @@ import org.lossmeter.settings.TrialSettings;
 
 /** The agent that runs the controller and the hooks of an attempt on an attached cluster. */
 class ClusterOwnerTest extends AgentFixture {
+  private static final Duration HOOK_TIMEOUT = Duration.ofMinutes(5);
+  private static final String PASSWORD = "example-password";
   private static final String SECOND_ATTEMPT_ID = "f".repeat(16);
   private static final TrialSettings ATTACHED_SETTINGS =
       SettingsLoader.load(
@@ -57,7 +61,7 @@ class ClusterOwnerTest extends AgentFixture {
   @BeforeEach
   void startAttemptAndRunFaultHook() throws IOException {
     hookLog = directory.resolve("hooks.log");
-    Files.writeString(directory.resolve("password"), "unused\n");
+    Files.writeString(directory.resolve("password"), PASSWORD + "\n");
     configuration =
         Files.write(
             directory.resolve("local.yaml"),
@@ -77,11 +81,13 @@ class ClusterOwnerTest extends AgentFixture {
                     Map.of(
                         "fault",
                         createLogCommand("fault"),
+                        "print",
+                        List.of("cat", directory.resolve("password").toString()),
                         "cleanup",
                         createLogCommand("cleanup")))));
     startConfiguredAgent();
     startAttachedAttempt(api, ATTEMPT_ID, /* runsController= */ true);
-    api.runHook(ATTEMPT_ID, 0, "fault", Map.of()).join();
+    api.runHook(ATTEMPT_ID, 0, "fault", Map.of(), HOOK_TIMEOUT).join();
   }
 
   @Test
@@ -97,10 +103,60 @@ class ClusterOwnerTest extends AgentFixture {
   }
 
   @Test
+  void lockCoversEveryNameOfANode() throws IOException {
+    List<Endpoint> aliases = List.of(new Endpoint("localhost", nodes.get(1).port()));
+    ClusterReservations otherRun = new ClusterReservations();
+    assertThat(otherRun.tryReserve(aliases)).isFalse();
+
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    assertThat(otherRun.tryReserve(aliases)).isTrue();
+    assertThat(reserveCluster(api)).isFalse();
+    otherRun.cancelReservations();
+    assertThat(reserveCluster(api)).isTrue();
+  }
+
+  @Test
+  void failedCleanupIsReportedToOneRun() throws IOException {
+    assertThat(api.getCleanupFailure(GENERATION, "staging").join()).isEmpty();
+    // The hook cannot append to a directory.
+    Files.delete(hookLog);
+    Files.createDirectory(hookLog);
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    api.deleteAttempt(GENERATION, ATTEMPT_ID).join();
+
+    assertThat(api.getCleanupFailure(GENERATION, "staging").join()).contains("exited with code");
+    assertThat(api.getCleanupFailure(GENERATION, "staging").join()).contains(ATTEMPT_ID);
+    assertThat(api.getCleanupFailure(GENERATION + 1, "staging").join()).isEmpty();
+  }
+
+  @Test
+  void passwordIsInNoExportedLogAndNoFileOfAStoppedAttempt() throws IOException {
+    Path passwordFile =
+        Files.createDirectories(getRuntimeDirectory("worker-1")).resolve("application.password");
+    Files.writeString(passwordFile, PASSWORD);
+    api.runHook(ATTEMPT_ID, 0, "print", Map.of(), HOOK_TIMEOUT).join();
+    String masked = "*".repeat(PASSWORD.length()) + "\n";
+
+    assertThat(api.readChunk(ATTEMPT_ID, FileArea.LOGS, "hooks/output.log", 3).join())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo(masked.substring(3));
+    api.stopAttempt(GENERATION, ATTEMPT_ID, /* keepData= */ true).join();
+    assertThat(getRuntimeDirectory("hooks").resolve("output.log")).hasContent(masked);
+    assertThat(passwordFile).doesNotExist();
+  }
+
+  @Test
+  void attemptOfAnotherMachineIsVisibleOnTheNodes() throws IOException {
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).isFalse();
+    Files.createFile(directory.resolve(FakeAdapter.BUSY_FILE));
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).isTrue();
+  }
+
+  @Test
   void stoppedAttemptRunsNoHook() {
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
 
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "fault", Map.of())::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "fault", Map.of(), HOOK_TIMEOUT)::join)
         .hasMessageContaining("has been stopped");
     assertThat(hookLog).hasContent("fault\ncleanup");
   }
@@ -168,7 +224,8 @@ class ClusterOwnerTest extends AgentFixture {
   @Tag("extended")
   @Test
   void deadCoordinatorsAttemptIsCleanedUpAndItsReservationExpires() throws IOException {
-    List<Endpoint> reservedNodes = nodes.subList(0, 2);
+    List<Endpoint> reservedNodes =
+        nodes.stream().map(node -> new Endpoint(node.host(), node.port() + 1)).toList();
     ClusterReservations replacement = new ClusterReservations();
     assertThat(new ClusterReservations().tryReserve(reservedNodes)).isTrue();
     assertThat(replacement.tryReserve(reservedNodes)).isFalse();

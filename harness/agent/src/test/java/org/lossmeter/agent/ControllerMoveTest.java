@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ class ControllerMoveTest extends AgentFixture {
             api.applyFault(ATTEMPT_ID, 0, kill),
             api.revertFaults(ATTEMPT_ID, 0, ""),
             api.discardFrom(ATTEMPT_ID, 0, APPENDER),
-            api.runHook(ATTEMPT_ID, 0, "fault", Map.of()),
+            api.runHook(ATTEMPT_ID, 0, "fault", Map.of(), Duration.ofMinutes(1)),
             api.restoreNode(ATTEMPT_ID, 0, 1, SHELL, APPENDER, ""),
             api.finishWorkers(ATTEMPT_ID, 0))) {
       assertThatThrownBy(reply::join).hasMessageContaining("was replaced by one of generation 1");

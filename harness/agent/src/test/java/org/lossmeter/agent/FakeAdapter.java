@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.adapter.AdapterContext;
@@ -85,6 +86,12 @@ public final class FakeAdapter
   @Override
   public ClusterObserver createClusterObserver(AdapterContext context) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
+      throws IOException {
+    return isNodeInUse(context, node);
   }
 
   @Override

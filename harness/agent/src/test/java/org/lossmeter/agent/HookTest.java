@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.lossmeter.process.EventLog;
 import org.lossmeter.process.Uptime;
 
 class HookTest extends AgentFixture {
+  private static final Duration HOOK_TIMEOUT = Duration.ofMinutes(5);
   private Path log;
 
   @BeforeEach
@@ -41,18 +43,22 @@ class HookTest extends AgentFixture {
 
   @Test
   void passesVariablesAsText() {
-    api.runHook(ATTEMPT_ID, 0, "print", Map.of("targets", "a; $(echo b)")).join();
+    api.runHook(ATTEMPT_ID, 0, "print", Map.of("targets", "a; $(echo b)"), HOOK_TIMEOUT).join();
 
     assertThat(log).hasContent("a; $(echo b)");
   }
 
   @Test
   void recordsOnlyTheReportOfARunningHook() throws IOException {
-    api.runHook(ATTEMPT_ID, 0, "print", Map.of("step", "first", "targets", "not applied")).join();
-    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, 0, "report", Map.of("step", "second"));
+    api.runHook(
+            ATTEMPT_ID, 0, "print", Map.of("step", "first", "targets", "not applied"), HOOK_TIMEOUT)
+        .join();
+    CompletableFuture<Void> result =
+        api.runHook(ATTEMPT_ID, 0, "report", Map.of("step", "second"), HOOK_TIMEOUT);
 
     await().until(() -> !listReportedSteps().isEmpty());
-    api.runHook(ATTEMPT_ID, 0, "print", Map.of("step", "third", "targets", "other")).join();
+    api.runHook(ATTEMPT_ID, 0, "print", Map.of("step", "third", "targets", "other"), HOOK_TIMEOUT)
+        .join();
 
     assertThat(listReportedSteps()).containsExactly("second");
     assertThat(result).isNotDone();
@@ -74,24 +80,31 @@ class HookTest extends AgentFixture {
         Files.writeString(directory.resolve("hook"), "#!/bin/sh\necho \"$1\"\n"),
         PosixFilePermissions.fromString("rwx------"));
 
-    api.runHook(ATTEMPT_ID, 0, "relative", Map.of()).join();
+    api.runHook(ATTEMPT_ID, 0, "relative", Map.of(), HOOK_TIMEOUT).join();
 
     assertThat(log).hasContent("./argument");
   }
 
   @Test
   void reportsExitCodeUnknownHookAndUnknownVariable() {
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "fail", Map.of())::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "fail", Map.of(), HOOK_TIMEOUT)::join)
         .hasMessageContaining("exited with code 3");
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "true", Map.of())::join)
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "true", Map.of(), HOOK_TIMEOUT)::join)
         .hasMessageContaining("no hook");
-    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "print", Map.of("opts", "-Xmx1g"))::join)
+    assertThatThrownBy(
+            api.runHook(ATTEMPT_ID, 0, "print", Map.of("opts", "-Xmx1g"), HOOK_TIMEOUT)::join)
         .hasMessageContaining("not a hook variable");
   }
 
   @Test
+  void hookIsKilledAtItsTimeout() {
+    assertThatThrownBy(api.runHook(ATTEMPT_ID, 0, "hang", Map.of(), Duration.ofMillis(200))::join)
+        .hasMessageContaining("was killed after 200ms");
+  }
+
+  @Test
   void stoppingAttemptKillsRunningHook() throws IOException {
-    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, 0, "hang", Map.of());
+    CompletableFuture<Void> result = api.runHook(ATTEMPT_ID, 0, "hang", Map.of(), HOOK_TIMEOUT);
     waitUntil(() -> log.toFile().length() > 0);
     ProcessHandle hook =
         ProcessHandle.of(Long.parseLong(Files.readString(log).strip())).orElseThrow();

@@ -1,5 +1,6 @@
 package org.lossmeter.control;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,6 +81,15 @@ public interface AgentApi {
    * another process holds it. Refused for a fenced generation.
    */
   CompletableFuture<Boolean> reserveCluster(long generation, String clusterName);
+
+  /**
+   * Returns why the cluster's latest {@code cleanup_hook} failed, or the empty string. Only the
+   * first generation that asks after the failure gets it.
+   */
+  CompletableFuture<String> getCleanupFailure(long generation, String clusterName);
+
+  /** Returns whether the nodes of {@code database.cluster} show an attempt of any run. */
+  CompletableFuture<Boolean> hasRunningAttempt(TrialSettings settings);
 
   /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */
   CompletableFuture<Void> abortAttempt(long generation, String attemptId, Invalidity invalidity);
@@ -177,10 +187,14 @@ public interface AgentApi {
 
   /**
    * Runs a hook of the agent's local configuration, with {@code variables} as {@code LOSSMETER_*}
-   * in its environment.
+   * in its environment, and kills it after {@code timeout}.
    */
   CompletableFuture<Void> runHook(
-      String attemptId, int controllerGeneration, String hook, Map<String, String> variables);
+      String attemptId,
+      int controllerGeneration,
+      String hook,
+      Map<String, String> variables,
+      Duration timeout);
 
   /**
    * Kills the local workers for good, and waits briefly until their unsent reservations are

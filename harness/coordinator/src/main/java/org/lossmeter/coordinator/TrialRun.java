@@ -19,6 +19,7 @@ import org.lossmeter.coordinator.attempt.DataRetention;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.OutputLock;
 import org.lossmeter.coordinator.fleet.ClaimCheck;
+import org.lossmeter.coordinator.fleet.CleanupFailedException;
 import org.lossmeter.coordinator.fleet.Fleet;
 import org.lossmeter.coordinator.fleet.Preflight;
 import org.lossmeter.coordinator.fleet.StoredAttempt;
@@ -121,11 +122,14 @@ public final class TrialRun {
 
   /** A cancellation ends the wait, and then interrupts the attempt at its first poll. */
   private void awaitCluster(Fleet fleet) throws IOException, InterruptedException {
-    String clusterName = settings.database().cluster();
-    while (clusterName != null
-        && fleet.getClusterOwners().tryAcquireCluster(clusterName).isEmpty()
-        && !options.cancellation().await(CLUSTER_POLL_INTERVAL)) {
-      fleet.requireControl();
+    try {
+      while (settings.database().cluster() != null
+          && fleet.getClusterOwners().tryAcquireCluster(settings).isEmpty()
+          && !options.cancellation().await(CLUSTER_POLL_INTERVAL)) {
+        fleet.requireControl();
+      }
+    } catch (CleanupFailedException e) {
+      throw new UsageException(String.valueOf(e.getMessage()), e);
     }
   }
 

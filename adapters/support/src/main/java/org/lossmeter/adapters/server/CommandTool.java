@@ -1,11 +1,13 @@
 package org.lossmeter.adapters.server;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.lossmeter.adapter.FailoverTool;
 import org.lossmeter.adapter.LocalTool;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
@@ -75,5 +77,10 @@ public record CommandTool(ToolAccess access) implements FailoverTool, LocalTool 
   @Override
   public void setUpProcess(ProcessConfiguration process, NodeLauncher launcher) throws IOException {
     ((ServerLauncher) launcher).setUpTool(process);
+  }
+
+  @Override
+  public List<String> listPasswords(AttemptPlan plan) {
+    return List.of(access.getAdminLogin(plan).password(), access.getLoadLogin(plan).password());
   }
 }

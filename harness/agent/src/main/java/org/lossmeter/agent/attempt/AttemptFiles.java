@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,9 +37,13 @@ public final class AttemptFiles {
    */
   private static final String LOG_PATTERN = "[^/]+/[^/]+\\.(log|jsonl|csv)";
 
+  /** That of the logs to which users' programs write. */
+  private static final String OUTPUT_EXTENSION = ".log";
+
   private final Path directory;
   private final SegmentStore segments;
   private volatile @Nullable String committedDigest;
+  private volatile PasswordMask passwordMask = new PasswordMask(List.of());
 
   public AttemptFiles(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -73,6 +78,34 @@ public final class AttemptFiles {
         DirectoryDeletion.deleteDirectory(getDataDirectory().resolve(name));
       }
     }
+  }
+
+  /** Sets the passwords that no log may reveal. */
+  void setPasswords(List<String> passwords) {
+    passwordMask = new PasswordMask(passwords);
+  }
+
+  /** Deletes the password files of the ended processes, and masks the passwords in their logs. */
+  void removePasswords() {
+    for (File process : listChildren(resolveArea(FileArea.LOGS).toFile())) {
+      for (File file : listChildren(process)) {
+        try {
+          if (file.getName().endsWith(".password")) {
+            Files.deleteIfExists(file.toPath());
+          } else if (file.getName().endsWith(OUTPUT_EXTENSION)
+              && Files.isRegularFile(file.toPath(), LinkOption.NOFOLLOW_LINKS)) {
+            passwordMask.maskFile(file.toPath());
+          }
+        } catch (IOException e) {
+          LoggerFactory.getLogger(AttemptFiles.class)
+              .warn("Cannot remove the passwords from {}", file, e);
+        }
+      }
+    }
+  }
+
+  private static File[] listChildren(File parent) {
+    return Objects.requireNonNullElse(parent.listFiles(), new File[0]);
   }
 
   /** Returns the bytes in each process's data directory. */
@@ -120,6 +153,10 @@ public final class AttemptFiles {
   public byte[] readChunk(FileArea area, String name, long offset) throws IOException {
     if (!isExported(area, name)) {
       throw new IOException("\"" + name + "\" is not a log file");
+    }
+    if (area == FileArea.LOGS && name.endsWith(OUTPUT_EXTENSION)) {
+      return passwordMask.readRange(
+          FileTransfer.resolveInside(resolveArea(area), name), offset, FileTransfer.CHUNK_BYTES);
     }
     try (InputStream input =
         Files.newInputStream(FileTransfer.resolveInside(resolveArea(area), name))) {

@@ -1,19 +1,12 @@
 package org.lossmeter.agent.attempt;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import org.lossmeter.adapter.AdapterContext;
-import org.lossmeter.adapter.Adapters;
-import org.lossmeter.adapter.DatabaseAdapter;
-import org.lossmeter.adapter.NodeUsageSupport;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.Role;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -38,6 +31,12 @@ record CleanupRetry(Attempt attempt, AttemptPlan plan, AgentContext context) {
             try {
               if (!isClusterInUse()) {
                 attempt.retryCleanup();
+              } else if (delay.compareTo(MAX_DELAY) < 0) {
+                LoggerFactory.getLogger(CleanupRetry.class)
+                    .warn(
+                        "The cleanup_hook of attempt {} waits while cluster {} has sessions of lossmeter",
+                        plan.attemptId(),
+                        plan.settings().database().cluster());
               }
             } finally {
               scheduleCheck(Collections.min(List.of(delay.multipliedBy(2), MAX_DELAY)));
@@ -46,26 +45,9 @@ record CleanupRetry(Attempt attempt, AttemptPlan plan, AgentContext context) {
         });
   }
 
-  /** The attempt's fault may have left any or all of the nodes unreachable. */
   private boolean isClusterInUse() {
-    DatabaseAdapter adapter = Adapters.find(plan.settings().database().type());
-    AdapterContext adapterContext =
-        AdapterContext.ofAttachedCluster(
-            plan.settings(), LocalConfiguration.load(context.options().localConfigurationFile()));
-    try {
-      for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
-        try {
-          if (adapter instanceof NodeUsageSupport usage
-              && usage.isNodeInUse(adapterContext, node.name())) {
-            return true;
-          }
-        } catch (IOException e) {
-          LoggerFactory.getLogger(CleanupRetry.class).debug("{} is unreachable", node.name(), e);
-        }
-      }
-      return false;
-    } finally {
-      adapterContext.dialer().close();
-    }
+    return new ClusterUsage(
+            plan.settings(), LocalConfiguration.load(context.options().localConfigurationFile()))
+        .mayBeInUse();
   }
 }

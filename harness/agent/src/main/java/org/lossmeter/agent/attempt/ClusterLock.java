@@ -1,73 +1,123 @@
 package org.lossmeter.agent.attempt;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.IOUtils;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
+import org.slf4j.LoggerFactory;
 
 /**
- * One attempt's exclusive use of an attached cluster, among all agents of this account and machine.
- * The kernel releases it when the agent dies. Thread-safe.
+ * One attempt's exclusive use of an attached cluster, among all agents of this machine. The kernel
+ * releases it when the agent dies. Thread-safe.
  */
 final class ClusterLock {
   /** Closing any channel releases a POSIX lock, so this process opens each file only once. */
   private static final Set<Path> OPEN_FILES = ConcurrentHashMap.newKeySet();
 
-  private final Path file;
-  private @Nullable FileChannel channel;
+  private final List<Path> files;
+  private final Map<Path, FileChannel> channels = new HashMap<>();
 
-  /** The lock belongs to the addresses in {@code nodes}, whatever the cluster's name. */
+  /** Two locks conflict if their {@code nodes} share a server, whatever names they use for it. */
   ClusterLock(List<Endpoint> nodes) {
-    List<String> addresses = nodes.stream().map(Endpoint::toString).sorted().toList();
-    String digest =
-        Sha256.computeHex(Json.toBytes(List.of(System.getProperty("user.name"), addresses)));
-    file =
-        Path.of(
-            System.getProperty("java.io.tmpdir"),
-            "lossmeter-cluster-" + digest.substring(0, 16) + ".lock");
+    files =
+        nodes.stream()
+            .flatMap(
+                node -> listAliases(node.host()).stream().map(host -> host + " " + node.port()))
+            .map(address -> Sha256.computeHex(Json.toBytes(address)).substring(0, 16))
+            .distinct()
+            .sorted()
+            .map(
+                digest ->
+                    Path.of(
+                        System.getProperty("java.io.tmpdir"), "lossmeter-node-" + digest + ".lock"))
+            .toList();
+  }
+
+  /** A server may listen on all addresses of this machine, so they have one alias. */
+  private static List<String> listAliases(String host) {
+    List<String> aliases = new ArrayList<>(List.of(host.toLowerCase(Locale.ROOT)));
+    try {
+      for (InetAddress address : InetAddress.getAllByName(host)) {
+        boolean local =
+            address.isLoopbackAddress()
+                || address.isAnyLocalAddress()
+                || NetworkInterface.getByInetAddress(address) != null;
+        aliases.add(local ? "localhost" : address.getHostAddress());
+      }
+    } catch (IOException e) {
+      // A fault may have removed the name, and the clean-up still needs the lock.
+      LoggerFactory.getLogger(ClusterLock.class).debug("cannot resolve {}", host, e);
+    }
+    return aliases;
   }
 
   /** Returns whether this instance holds the lock afterwards. */
   synchronized boolean tryAcquire() throws IOException {
-    if (channel == null && OPEN_FILES.add(file)) {
-      boolean locked = false;
-      try {
-        channel =
-            FileChannel.open(
-                file,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                LinkOption.NOFOLLOW_LINKS);
-        locked = channel.tryLock() != null;
-      } finally {
-        if (!locked) {
-          closeFile();
+    boolean locked = false;
+    try {
+      for (Path file : files) {
+        if (!channels.containsKey(file) && !tryLockFile(file)) {
+          return false;
         }
       }
+      locked = true;
+      return true;
+    } finally {
+      if (!locked) {
+        release();
+      }
     }
-    return channel != null;
   }
 
   synchronized void release() throws IOException {
-    if (channel != null) {
-      closeFile();
+    try {
+      IOUtils.close(channels.values().toArray(FileChannel[]::new));
+    } finally {
+      OPEN_FILES.removeAll(channels.keySet());
+      channels.clear();
     }
   }
 
-  private void closeFile() throws IOException {
-    FileChannel opened = channel;
-    try (opened) {
-      channel = null;
-    } finally {
-      OPEN_FILES.remove(file);
+  private boolean tryLockFile(Path file) throws IOException {
+    if (!OPEN_FILES.add(file)) {
+      return false;
     }
+    FileChannel channel;
+    try {
+      channel = openSharedFile(file);
+    } catch (IOException e) {
+      OPEN_FILES.remove(file);
+      throw e;
+    }
+    channels.put(file, channel);
+    return channel.tryLock() != null;
+  }
+
+  /** In a sticky directory, the kernel may refuse O_CREAT for another account's file. */
+  private static FileChannel openSharedFile(Path file) throws IOException {
+    try {
+      Files.setPosixFilePermissions(
+          Files.createFile(file), PosixFilePermissions.fromString("rw-rw-rw-"));
+    } catch (FileAlreadyExistsException e) {
+      // An earlier run has created it.
+    }
+    return FileChannel.open(file, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
   }
 }

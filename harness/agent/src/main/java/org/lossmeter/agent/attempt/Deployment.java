@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.LocalTool;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.fault.FaultApplier;
@@ -42,6 +43,7 @@ import org.lossmeter.agent.process.StartLimiter;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
@@ -86,6 +88,7 @@ public final class Deployment {
   private final OrphanWatchdog watchdog;
   private final LedgerHosts ledgerHosts;
   private final HookRunner hooks;
+  private final CleanupFailures cleanupFailures;
   private final FaultApplier faults;
   private final Runnable changeListener;
   private final AtomicInteger controllerGeneration = new AtomicInteger();
@@ -115,7 +118,10 @@ public final class Deployment {
             .collect(Collectors.toSet());
     this.files = files;
     this.options = context.options();
-    checkAttachedAddresses(plan, LocalConfiguration.load(options.localConfigurationFile()));
+    this.cleanupFailures = context.cleanupFailures();
+    LocalConfiguration configuration = LocalConfiguration.load(options.localConfigurationFile());
+    checkAttachedAddresses(plan, configuration);
+    files.setPasswords(listPasswords(plan, configuration));
     this.loop = context.group().next();
     this.watchdog = context.watchdog();
     this.ledgerHosts = context.ledgerHosts();
@@ -207,6 +213,7 @@ public final class Deployment {
     // Before the wait: a process may be unable to exit while its disk has no power.
     faults.revertSteps("");
     awaitExits(processes.values());
+    files.removePasswords();
     for (ManagedProcess process : processes.values()) {
       if (process.getRole().isUnderTest()) {
         nodeLauncher.cleanUp(process.getConfiguration());
@@ -228,8 +235,11 @@ public final class Deployment {
   }
 
   void cleanUpCluster() {
-    hooks.runCleanupHook(
-        LocalConfiguration.load(options.localConfigurationFile()), plan.settings());
+    cleanupFailures.recordResult(
+        Objects.requireNonNull(plan.settings().database().cluster()),
+        hooks.runCleanupHook(
+            LocalConfiguration.load(options.localConfigurationFile()), plan.settings()));
+    files.removePasswords();
   }
 
   public DatabaseAccess getDatabase() {
@@ -272,6 +282,20 @@ public final class Deployment {
 
   List<ProcessFailure> listFailures() {
     return processes.values().stream().flatMap(process -> process.findFailure().stream()).toList();
+  }
+
+  private static List<String> listPasswords(AttemptPlan plan, LocalConfiguration configuration) {
+    if (plan.settings().failover().hasCommandManager()
+        && Adapters.findFailoverTool(plan.settings()) instanceof LocalTool tool) {
+      return tool.listPasswords(plan);
+    }
+    try {
+      return configuration.findCluster(plan.settings()).map(AttachedCluster::readPassword).stream()
+          .toList();
+    } catch (UsageException unreadable) {
+      // A restarted agent must still clean up.
+      return List.of();
+    }
   }
 
   /** The cluster's password goes only to the addresses that this machine has configured for it. */

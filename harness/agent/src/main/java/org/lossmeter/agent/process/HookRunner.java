@@ -14,10 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.commons.io.file.PathUtils;
+import org.lossmeter.common.Durations;
 import org.lossmeter.common.fact.HookReport;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.process.ProcessGroups;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
@@ -63,9 +66,15 @@ public final class HookRunner {
     this.watchdog = watchdog;
   }
 
-  /** Waits for a hook or a cluster's action, and throws unless it exits with code 0. */
+  /**
+   * Waits for a hook or a cluster's action, and throws unless it exits with code 0. After {@code
+   * timeout}, kills it with its process group.
+   */
   public void runHook(
-      LocalConfiguration configuration, String requestedHook, Map<String, String> variables)
+      LocalConfiguration configuration,
+      String requestedHook,
+      Map<String, String> variables,
+      Duration timeout)
       throws IOException {
     String hook = resolveHook(configuration, requestedHook, variables);
     List<String> command = configuration.hooks().get(hook);
@@ -82,7 +91,19 @@ public final class HookRunner {
       builder.environment().put(name, variable.getValue());
     }
     long outputOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
-    Process process = startHook(builder).getRoot();
+    ProcessTree tree = startHook(builder);
+    Process process = tree.getRoot();
+    AtomicBoolean timedOut = new AtomicBoolean();
+    BlockingTasks.scheduleTask(
+        "the timeout of hook " + hook,
+        timeout,
+        () -> {
+          if (process.isAlive()) {
+            timedOut.set(true);
+            tree.killMembers();
+            ProcessGroups.killGroup(process);
+          }
+        });
     process.getOutputStream().close();
     if (awaitReport(process, outputOffset)) {
       reportListener.accept(variables.getOrDefault("step", ""));
@@ -90,7 +111,12 @@ public final class HookRunner {
     int exitCode = process.onExit().join().exitValue();
     if (exitCode != 0) {
       throw new IOException(
-          "hook \"" + hook + "\" exited with code " + exitCode + "; see hooks/output.log");
+          "hook \"%s\" %s; see hooks/output.log"
+              .formatted(
+                  hook,
+                  timedOut.get()
+                      ? "was killed after " + Durations.format(timeout)
+                      : "exited with code " + exitCode));
     }
   }
 
@@ -136,24 +162,26 @@ public final class HookRunner {
   }
 
   /**
-   * Runs the attached cluster's {@code cleanup_hook}, if any, also after {@link #stopHooks}. Logs
-   * its failure.
+   * Runs the attached cluster's {@code cleanup_hook}, if any, also after {@link #stopHooks}.
+   * Returns its failure, or the empty string.
    */
-  public void runCleanupHook(LocalConfiguration configuration, TrialSettings settings) {
+  public String runCleanupHook(LocalConfiguration configuration, TrialSettings settings) {
     AttachedCluster cluster = configuration.findCluster(settings).orElse(null);
     if (cluster == null || cluster.cleanupHook() == null) {
-      return;
+      return "";
     }
     HookRunner runner = new HookRunner(attemptId, logFile, watchdog, step -> {});
-    BlockingTasks.scheduleTask("stopping the cleanup_hook", CLEANUP_TIMEOUT, runner::stopHooks);
     try {
       runner.runHook(
           configuration,
           cluster.cleanupHook(),
-          Map.of("cluster", String.valueOf(settings.database().cluster())));
+          Map.of("cluster", String.valueOf(settings.database().cluster())),
+          CLEANUP_TIMEOUT);
+      return "";
     } catch (IOException e) {
       LoggerFactory.getLogger(HookRunner.class)
           .warn("The cleanup_hook of attempt {} failed: {}", attemptId, e.getMessage());
+      return "the cleanup_hook of attempt %s failed: %s".formatted(attemptId, e.getMessage());
     }
   }
 

@@ -2,6 +2,7 @@ package org.lossmeter.agent.service;
 
 import io.netty.channel.EventLoopGroup;
 import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.attempt.CleanupFailures;
 import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.agent.process.LedgerHosts;
 import org.lossmeter.agent.process.OrphanWatchdog;
@@ -14,4 +15,5 @@ public record AgentContext(
     OrphanWatchdog watchdog,
     LedgerHosts ledgerHosts,
     SharedUsage usage,
-    ClusterReservations clusterReservations) {}
+    ClusterReservations clusterReservations,
+    CleanupFailures cleanupFailures) {}

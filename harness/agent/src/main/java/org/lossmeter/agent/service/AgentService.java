@@ -23,6 +23,7 @@ import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.attempt.ClusterUsage;
 import org.lossmeter.agent.attempt.Deployment;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
@@ -230,6 +231,23 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<String> getCleanupFailure(long generation, String clusterName) {
+    return callAsync(
+        () ->
+            checkGeneration(generation)
+                .getCleanupFailures()
+                .reportFailure(generation, clusterName));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasRunningAttempt(TrialSettings settings) {
+    return callAsync(
+        () ->
+            new ClusterUsage(settings, LocalConfiguration.load(options.localConfigurationFile()))
+                .hasRunningAttempt());
+  }
+
+  @Override
   public CompletableFuture<Void> abortAttempt(
       long generation, String attemptId, Invalidity invalidity) {
     return runAsync(
@@ -427,14 +445,21 @@ public final class AgentService implements AgentApi {
 
   @Override
   public CompletableFuture<Void> runHook(
-      String attemptId, int controllerGeneration, String hook, Map<String, String> variables) {
+      String attemptId,
+      int controllerGeneration,
+      String hook,
+      Map<String, String> variables,
+      Duration timeout) {
     return runAsync(
         () ->
             getDeployment(attemptId)
                 .admitController(controllerGeneration)
                 .getHooks()
                 .runHook(
-                    LocalConfiguration.load(options.localConfigurationFile()), hook, variables));
+                    LocalConfiguration.load(options.localConfigurationFile()),
+                    hook,
+                    variables,
+                    timeout));
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.apache.commons.io.FileUtils;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
+import org.lossmeter.agent.attempt.CleanupFailures;
 import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.agent.attempt.OfflineAttempts;
 import org.lossmeter.agent.process.ClassArchive;
@@ -47,7 +48,8 @@ public final class AttemptRegistry {
             watchdog,
             new LedgerHosts(watchdog),
             SharedUsage.ofCurrentProcess(),
-            new ClusterReservations());
+            new ClusterReservations(),
+            new CleanupFailures());
     this.directory =
         Files.createDirectories(options.dataDirectory().resolve(OfflineAttempts.DIRECTORY_NAME));
     for (String attemptId : new OfflineAttempts(options.dataDirectory()).listAttemptIds()) {
@@ -101,6 +103,10 @@ public final class AttemptRegistry {
 
   ClusterReservations getClusterReservations() {
     return context.clusterReservations();
+  }
+
+  CleanupFailures getCleanupFailures() {
+    return context.cleanupFailures();
   }
 
   /** Stops the attempts on the cluster, and returns whether none awaits its clean-up. */

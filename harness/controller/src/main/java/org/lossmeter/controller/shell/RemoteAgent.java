@@ -77,7 +77,7 @@ final class RemoteAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> runHook(
       String hook, Map<String, String> variables, Duration expiry) {
-    return client.getApi(expiry).runHook(attemptId, controllerGeneration, hook, variables);
+    return client.getApi(expiry).runHook(attemptId, controllerGeneration, hook, variables, expiry);
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.Cancellation;
 import org.lossmeter.coordinator.campaign.RunningAttempts.Completion;
+import org.lossmeter.coordinator.fleet.CleanupFailedException;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.report.CampaignResult;
@@ -142,12 +143,17 @@ public final class CampaignScheduler {
   private void startTrials(List<CampaignTrial> trials, List<CampaignTrial> queued)
       throws IOException {
     // A campaign with an attached cluster runs one attempt at a time, so none is running here.
-    Optional<String> clusterName =
-        trials.stream().findFirst().map(trial -> trial.settings().database().cluster());
-    Optional<Endpoint> owner =
-        clusterName.flatMap(context.getFleet().getClusterOwners()::tryAcquireCluster);
-    if (clusterName.isPresent() && owner.isEmpty()) {
-      return;
+    Optional<Endpoint> owner = Optional.empty();
+    if (!trials.isEmpty() && trials.get(0).settings().database().cluster() != null) {
+      try {
+        owner = context.getFleet().getClusterOwners().tryAcquireCluster(trials.get(0).settings());
+      } catch (CleanupFailedException e) {
+        // The release of the cluster logs the details.
+        context.getCancellation().cancel("a failed cleanup_hook", Duration.ZERO);
+      }
+      if (owner.isEmpty()) {
+        return;
+      }
     }
     boolean unsettled = context.getFleet().hasUnsettledMachine();
     List<MachineLoad> machines = context.getFleet().listAvailableMachines();

@@ -34,6 +34,9 @@ import org.lossmeter.settings.TrialSettings;
 public final class ClusterOwners {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Ends within the owner's reservation. */
+  private static final Duration USAGE_TIMEOUT = Duration.ofSeconds(30);
+
   /** Covers a {@code cleanup_hook}. */
   private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofMinutes(3);
 
@@ -57,6 +60,7 @@ public final class ClusterOwners {
   private final Consumer<String> log;
   private final Map<String, Owner> owners = new HashMap<>();
   private final Set<String> assignedClusterNames = new HashSet<>();
+  private final Set<String> acquiredClusterNames = new HashSet<>();
   private @Nullable String loggedObstacle;
 
   ClusterOwners(
@@ -97,14 +101,22 @@ public final class ClusterOwners {
    * Stops and cleans up the cluster's earlier attempts on every reachable agent, and returns its
    * owner if the next attempt may start. Call only while no attempt runs.
    *
-   * @throws UsageException if the agents do not determine one owner
+   * @throws UsageException if the agents do not determine one owner, or another run uses the
+   *     cluster before this run's first attempt
    */
-  public Optional<Endpoint> tryAcquireCluster(String clusterName) {
+  public Optional<Endpoint> tryAcquireCluster(TrialSettings settings)
+      throws CleanupFailedException {
+    String clusterName = Objects.requireNonNull(settings.database().cluster());
     Owner owner = findOwner(clusterName);
     Replies<Boolean> replies = assignOwner(agents, clusterName, owner.agent());
     assignedClusterNames.add(clusterName);
+    Replies<String> failures = queryCleanupFailures(replies.values().keySet(), clusterName);
+    Optional<String> failure = describeCleanupFailure(failures, clusterName);
+    if (failure.isPresent()) {
+      throw new CleanupFailedException(failure.get());
+    }
     String obstacle = null;
-    if (!replies.values().containsKey(owner.agent())) {
+    if (!failures.values().containsKey(owner.agent())) {
       obstacle =
           "its owner agent %s does not reply; %s"
               .formatted(owner.agent(), formatAdvice(clusterName));
@@ -115,6 +127,8 @@ public final class ClusterOwners {
     } else if (!tryReserveCluster(owner.agent(), clusterName)) {
       // The reservation comes last, because a clean-up on the owner's machine needs the same lock.
       obstacle = IN_USE;
+    } else {
+      obstacle = findOtherAttempt(owner.agent(), settings, clusterName);
     }
     if (obstacle != null && !obstacle.equals(loggedObstacle)) {
       log.accept("Waiting for cluster " + clusterName + ": " + obstacle + ".");
@@ -124,8 +138,8 @@ public final class ClusterOwners {
   }
 
   /**
-   * Lets a later run choose another owner for each cluster whose owner confirms its clean-up. Call
-   * after the run's last attempt.
+   * Lets a later run choose another owner for each cluster whose owner confirms its clean-up, and
+   * logs a failed one. Call after the run's last attempt.
    */
   public void releaseClusters() {
     for (String clusterName : assignedClusterNames) {
@@ -133,7 +147,54 @@ public final class ClusterOwners {
       if (assignOwner(List.of(owner), clusterName, owner).values().containsValue(true)) {
         assignOwner(agents, clusterName, null);
       }
+      describeCleanupFailure(queryCleanupFailures(List.of(owner), clusterName), clusterName)
+          .ifPresent(failure -> log.accept("Error: " + failure + "."));
     }
+  }
+
+  /**
+   * Returns null if the nodes show no attempt. A new run does not wait, because it would start
+   * between two attempts of the other one. Later, the load may be that of its own lost machine.
+   */
+  private @Nullable String findOtherAttempt(
+      Endpoint owner, TrialSettings settings, String clusterName) {
+    Replies<Boolean> replies =
+        caller.callAgents(
+            List.of(owner), USAGE_TIMEOUT, (agent, api) -> api.hasRunningAttempt(settings));
+    if (!replies.failures().isEmpty()) {
+      return replies.describeFailures("the check for other runs");
+    }
+    if (replies.values().containsValue(false)) {
+      acquiredClusterNames.add(clusterName);
+      return null;
+    }
+    String obstacle = "its nodes show the load or the polls of another attempt";
+    if (acquiredClusterNames.contains(clusterName)) {
+      return obstacle;
+    }
+    releaseClusters();
+    throw new UsageException(
+        "cluster %s is in use: %s; start again once that run has ended"
+            .formatted(clusterName, obstacle));
+  }
+
+  private Replies<String> queryCleanupFailures(
+      Collection<Endpoint> recipients, String clusterName) {
+    return caller.callAgents(
+        recipients,
+        QUERY_TIMEOUT,
+        (agent, api) -> api.getCleanupFailure(generation.getAsLong(), clusterName));
+  }
+
+  private static Optional<String> describeCleanupFailure(
+      Replies<String> replies, String clusterName) {
+    return replies.values().values().stream()
+        .filter(failure -> !failure.isEmpty())
+        .findFirst()
+        .map(
+            failure ->
+                "%s. Cluster %s may still have its fault, so restore it before the next run"
+                    .formatted(failure, clusterName));
   }
 
   private Owner findOwner(String clusterName) {

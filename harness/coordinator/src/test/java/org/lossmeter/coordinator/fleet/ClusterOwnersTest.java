@@ -43,43 +43,46 @@ class ClusterOwnersTest {
   private final Set<Endpoint> lockedAgents = new HashSet<>();
   private final List<Endpoint> reservingAgents = new ArrayList<>();
   private boolean reservedByAnotherRun;
+  private boolean loadVisible;
+  private String cleanupFailure = "";
   private final List<String> log = new ArrayList<>();
   private LocalConfiguration configuration = LocalConfiguration.load(null);
   private long generation;
 
   @Test
-  void firstReachableAgentIsTheDefaultOwner() {
+  void firstReachableAgentIsTheDefaultOwner() throws CleanupFailedException {
     unreachableAgents.add(FIRST);
 
-    assertThat(startRun(FIRST, SECOND, THIRD).tryAcquireCluster(CLUSTER)).contains(SECOND);
+    assertThat(startRun(FIRST, SECOND, THIRD).tryAcquireCluster(SETTINGS)).contains(SECOND);
     assertThat(log).isEmpty();
   }
 
   @Test
-  void lostOwnerIsNeverReplacedDuringARun() {
+  void lostOwnerIsNeverReplacedDuringARun() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
-    owners.tryAcquireCluster(CLUSTER);
+    owners.tryAcquireCluster(SETTINGS);
     unreachableAgents.add(FIRST);
 
-    assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
-    assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
+    assertThat(owners.tryAcquireCluster(SETTINGS)).isEmpty();
+    assertThat(owners.tryAcquireCluster(SETTINGS)).isEmpty();
     assertThat(log).singleElement().asString().contains(FIRST.toString(), "clusters.staging.owner");
 
     unreachableAgents.clear();
-    assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(owners.tryAcquireCluster(SETTINGS)).contains(FIRST);
   }
 
   @Test
-  void ownerOfAKilledRunStaysTheOwnerInAReorderedInventory() {
-    startRun(FIRST, SECOND, THIRD).tryAcquireCluster(CLUSTER);
+  void ownerOfAKilledRunStaysTheOwnerInAReorderedInventory() throws CleanupFailedException {
+    startRun(FIRST, SECOND, THIRD).tryAcquireCluster(SETTINGS);
 
-    assertThat(startRun(THIRD, SECOND, FIRST).tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(startRun(THIRD, SECOND, FIRST).tryAcquireCluster(SETTINGS)).contains(FIRST);
   }
 
   @Test
-  void ownerThatDidNotConfirmItsCleanupBlocksLaterRunsUntilAnotherIsConfigured() {
+  void ownerThatDidNotConfirmItsCleanupBlocksLaterRunsUntilAnotherIsConfigured()
+      throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
-    owners.tryAcquireCluster(CLUSTER);
+    owners.tryAcquireCluster(SETTINGS);
     unreachableAgents.add(FIRST);
     owners.releaseClusters();
 
@@ -89,46 +92,46 @@ class ClusterOwnersTest {
         .hasMessageContaining("is not in the inventory");
 
     configuredOwners.put(SECOND, THIRD);
-    assertThat(startRun(FIRST, SECOND, THIRD).tryAcquireCluster(CLUSTER)).contains(THIRD);
+    assertThat(startRun(FIRST, SECOND, THIRD).tryAcquireCluster(SETTINGS)).contains(THIRD);
   }
 
   @Test
-  void ownerThatWasRemovedAfterItsCleanupDelaysNoAttempt() {
+  void ownerThatWasRemovedAfterItsCleanupDelaysNoAttempt() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
-    owners.tryAcquireCluster(CLUSTER);
+    owners.tryAcquireCluster(SETTINGS);
     // This agent keeps the stale assignment.
     unreachableAgents.add(SECOND);
     owners.releaseClusters();
     unreachableAgents.clear();
 
-    assertThat(startRun(SECOND, THIRD).tryAcquireCluster(CLUSTER)).contains(SECOND);
+    assertThat(startRun(SECOND, THIRD).tryAcquireCluster(SETTINGS)).contains(SECOND);
   }
 
   @Test
-  void ownerIsRecognizedAtANewAddress() {
-    startRun(FIRST, SECOND).tryAcquireCluster(CLUSTER);
+  void ownerIsRecognizedAtANewAddress() throws CleanupFailedException {
+    startRun(FIRST, SECOND).tryAcquireCluster(SETTINGS);
     assignments.put(THIRD, assignments.remove(FIRST));
 
-    assertThat(startRun(SECOND, THIRD).tryAcquireCluster(CLUSTER)).contains(THIRD);
+    assertThat(startRun(SECOND, THIRD).tryAcquireCluster(SETTINGS)).contains(THIRD);
   }
 
   @Test
-  void minorityNeitherChoosesNorUsesADefaultOwner() {
+  void minorityNeitherChoosesNorUsesADefaultOwner() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
     assertThat(owners.requireOwner(SETTINGS)).contains(FIRST);
     unreachableAgents.addAll(List.of(SECOND, THIRD));
 
-    assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
+    assertThat(owners.tryAcquireCluster(SETTINGS)).isEmpty();
     assertThatThrownBy(() -> startRun(FIRST, SECOND, THIRD).requireOwner(SETTINGS))
         .hasMessageContaining("only 1 of 3 agents");
   }
 
   @Test
-  void configuredOwnerNeedsNoOtherAgent() {
+  void configuredOwnerNeedsNoOtherAgent() throws CleanupFailedException {
     configuredOwners.put(THIRD, THIRD);
     unreachableAgents.addAll(List.of(FIRST, SECOND));
 
-    assertThat(startRun(FIRST, SECOND, THIRD).tryAcquireCluster(CLUSTER)).contains(THIRD);
+    assertThat(startRun(FIRST, SECOND, THIRD).tryAcquireCluster(SETTINGS)).contains(THIRD);
   }
 
   @Test
@@ -148,49 +151,74 @@ class ClusterOwnersTest {
   }
 
   @Test
-  void pendingCleanupOfAFormerOwnerDelaysTheNextAttempt() {
+  void pendingCleanupOfAFormerOwnerDelaysTheNextAttempt() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND);
     lockedAgents.add(SECOND);
 
-    assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
+    assertThat(owners.tryAcquireCluster(SETTINGS)).isEmpty();
     assertThat(reservingAgents).isEmpty();
 
     lockedAgents.clear();
-    assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(owners.tryAcquireCluster(SETTINGS)).contains(FIRST);
     assertThat(reservingAgents).containsExactly(FIRST);
   }
 
   @Test
-  void reservationOfAnotherRunDelaysTheNextAttempt() {
+  void reservationOfAnotherRunDelaysTheNextAttempt() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND);
     reservedByAnotherRun = true;
 
-    assertThat(owners.tryAcquireCluster(CLUSTER)).isEmpty();
+    assertThat(owners.tryAcquireCluster(SETTINGS)).isEmpty();
 
     reservedByAnotherRun = false;
-    assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(owners.tryAcquireCluster(SETTINGS)).contains(FIRST);
   }
 
   @Test
-  void lossOfAnotherAgentThanTheOwnerDelaysNoAttempt() {
+  void lossOfAnotherAgentThanTheOwnerDelaysNoAttempt() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
-    owners.tryAcquireCluster(CLUSTER);
+    owners.tryAcquireCluster(SETTINGS);
     unreachableAgents.add(SECOND);
 
-    assertThat(owners.tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(owners.tryAcquireCluster(SETTINGS)).contains(FIRST);
     assertThat(log).isEmpty();
   }
 
   @Test
-  void ownerWithAPendingCleanupAtTheEndOfARunStaysTheOwner() {
+  void ownerWithAPendingCleanupAtTheEndOfARunStaysTheOwner() throws CleanupFailedException {
     ClusterOwners owners = startRun(FIRST, SECOND, THIRD);
-    owners.tryAcquireCluster(CLUSTER);
+    owners.tryAcquireCluster(SETTINGS);
     lockedAgents.add(FIRST);
 
     owners.releaseClusters();
 
     lockedAgents.clear();
-    assertThat(startRun(THIRD, SECOND, FIRST).tryAcquireCluster(CLUSTER)).contains(FIRST);
+    assertThat(startRun(THIRD, SECOND, FIRST).tryAcquireCluster(SETTINGS)).contains(FIRST);
+  }
+
+  @Test
+  void failedCleanupStopsTheRunAndIsLogged() throws CleanupFailedException {
+    ClusterOwners owners = startRun(FIRST, SECOND);
+    owners.tryAcquireCluster(SETTINGS);
+    cleanupFailure = "the cleanup_hook failed";
+
+    assertThatThrownBy(() -> owners.tryAcquireCluster(SETTINGS))
+        .isInstanceOf(CleanupFailedException.class);
+    owners.releaseClusters();
+    assertThat(log).singleElement().asString().contains(cleanupFailure, CLUSTER);
+  }
+
+  @Test
+  void visibleLoadRefusesANewRunAndDelaysARunningOne() throws CleanupFailedException {
+    ClusterOwners owners = startRun(FIRST, SECOND);
+    owners.tryAcquireCluster(SETTINGS);
+    loadVisible = true;
+
+    assertThatThrownBy(() -> startRun(THIRD).tryAcquireCluster(SETTINGS))
+        .hasMessageContaining("cluster staging is in use");
+    assertThat(owners.tryAcquireCluster(SETTINGS)).isEmpty();
+    loadVisible = false;
+    assertThat(owners.tryAcquireCluster(SETTINGS)).contains(FIRST);
   }
 
   @Test
@@ -229,6 +257,12 @@ class ClusterOwnersTest {
   private CompletableFuture<?> handleCall(Endpoint agent, String method, Object[] arguments) {
     if (unreachableAgents.contains(agent)) {
       return CompletableFuture.failedFuture(new IOException("no reply"));
+    }
+    if (method.equals("getCleanupFailure")) {
+      return CompletableFuture.completedFuture(cleanupFailure);
+    }
+    if (method.equals("hasRunningAttempt")) {
+      return CompletableFuture.completedFuture(loadVisible);
     }
     if (method.equals("reserveCluster")) {
       reservingAgents.add(agent);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.simulation.kernel.Simulator;
 
 class ClusterHooksTest {
@@ -21,6 +22,7 @@ class ClusterHooksTest {
           "fault.count=2",
           "fault.steps=[{action: external, hook: stop, target: primary}]");
   private final List<String> startedHooks = new ArrayList<>();
+  private final List<String> nodesReadBeforeRestore = new ArrayList<>();
   private long term = 1;
 
   @Test
@@ -66,6 +68,22 @@ class ClusterHooksTest {
     assertThat(startedHooks).containsExactly("stop", RESTORE_HOOK, "stop");
   }
 
+  @Test
+  void replicaIsReadBeforeTheRestoreHookMayRebuildIt() {
+    scriptHooks(0, 0);
+
+    trial.runToRecording();
+
+    assertThat(nodesReadBeforeRestore).contains("database-2");
+    KnownIssue.expectFailure(
+        "replica-damage-erased-by-restore",
+        "the nodes read before the restore",
+        () ->
+            assertThat(nodesReadBeforeRestore)
+                .as("the nodes read before the restore")
+                .contains("database-3"));
+  }
+
   private void scriptHooks(long restoreSeconds, long catchUpSeconds) {
     trial.agent.hookRunner =
         hook -> {
@@ -73,6 +91,7 @@ class ClusterHooksTest {
           long nowMillis = trial.simulator.getNowMillis();
           String node = "database-" + (hook.equals(RESTORE_HOOK) ? term - 1 : term);
           if (hook.equals(RESTORE_HOOK)) {
+            nodesReadBeforeRestore.addAll(trial.readNodes);
             trial.runAt(
                 nowMillis + (restoreSeconds + catchUpSeconds) * 1_000,
                 () -> trial.cluster.setReplica(node, term, "database-" + term));
