@@ -3,6 +3,7 @@
 @import org.lossmeter.report.status.StatusView
 @import org.lossmeter.report.view.Table
 @param StatusView view
+@param boolean hasReport
 !{CampaignStatus status = view.status();}
 !{UnaryOperator<String> findReportUrl = view::findReportUrl;}
 <!DOCTYPE html>
@@ -45,7 +46,7 @@ a:not([href]) { color: inherit; }
 <main>
 <header><b>lossmeter: writes lost in database failovers</b>@if(status.startedAt() != null) <small>Started at ${status.startedAt()}</small>@endif</header>
 <h1>${view.formatTitle()}</h1>
-<p id="progress">${view.describeProgress()}@if(status.state() == CampaignStatus.State.COMPLETE) <a href="report.html">Open the report</a>@endif</p>
+<p id="progress">${view.describeProgress()}@if(hasReport && !status.state().hasCoordinator()) <a href="report.html">Open the report</a>@endif</p>
 <progress aria-label="Finished trials" max="${Math.max(1, status.trials().planned())}" value="${status.trials().finished()}"></progress>
 <p id="overview">
 @for(CampaignStatus.Profile profile : view.listProfiles())

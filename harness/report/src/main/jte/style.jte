@@ -60,6 +60,12 @@ thead th { color: var(--muted); vertical-align: bottom; }
 tr { break-inside: avoid; }
 .number { text-align: right; }
 td.number, #rows td { white-space: nowrap; }
+@media screen and (min-width: 701px) {
+  #unusable td { vertical-align: top; }
+  #unusable td:not(:first-child, :last-child) { white-space: nowrap; }
+  #unusable td:first-child { min-width: 30ch; }
+  #unusable td:last-child { overflow-wrap: anywhere; }
+}
 figure { margin: 0; break-inside: avoid; }
 svg { overflow: visible; }
 .tick, .marker { text-anchor: middle; }
@@ -98,6 +104,7 @@ figcaption i { margin-right: 8px; padding-left: 4px; border-left: 12px solid var
   .stackable td { border: 0; text-align: left; overflow-wrap: anywhere; }
   .stackable td:first-child, #unusable td:last-child { grid-column: 1 / -1; }
   .stackable td:first-child { font-weight: 700; }
+  .stackable td.number:first-child::before { content: attr(data-title) " "; }
   .stackable td + td::before { content: attr(data-title); display: block; color: var(--muted); font-size: 12px; white-space: normal; }
 }
 @page { size: A4; margin: 14mm; }

@@ -14,6 +14,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.process.ReadOnlyHttpServer;
 import org.lossmeter.process.ReadOnlyHttpServer.Response;
+import org.lossmeter.report.ReportFormat;
 import org.lossmeter.report.html.HtmlRenderer;
 import org.lossmeter.report.status.CampaignStatus;
 
@@ -53,7 +54,9 @@ public final class StatusPages {
 
   private Response renderPath(String path) throws IOException {
     return switch (path) {
-      case "/" -> Response.of(HTML_TYPE, HtmlRenderer.renderStatus(source.get()));
+      case "/" -> renderStatus();
+      // A trial's report links to the campaign's, which a running campaign has yet to write.
+      case "/report.html" -> hasReport() ? readReport(path) : renderStatus();
       case "/status.json" ->
           Response.of("application/json", new String(Json.toIndentedBytes(source.get()), UTF_8));
       case "/status.js" ->
@@ -62,6 +65,14 @@ public final class StatusPages {
               IOUtils.resourceToString("/org/lossmeter/coordinator/status/status.js", UTF_8));
       default -> readReport(path);
     };
+  }
+
+  private Response renderStatus() throws IOException {
+    return Response.of(HTML_TYPE, HtmlRenderer.renderStatus(source.get(), hasReport()));
+  }
+
+  private boolean hasReport() {
+    return Files.isRegularFile(directory.resolve(ReportFormat.HTML.getFileName()));
   }
 
   private Response readReport(String path) throws IOException {

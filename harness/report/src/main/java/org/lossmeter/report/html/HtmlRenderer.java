@@ -75,8 +75,9 @@ public final class HtmlRenderer {
   }
 
   /** Renders the page of {@code status --serve}, whose server also has its script. */
-  public static String renderStatus(CampaignStatus status) {
-    return renderTemplate("status.jte", Map.of("view", new StatusView(status)));
+  public static String renderStatus(CampaignStatus status, boolean hasReport) {
+    return renderTemplate(
+        "status.jte", Map.of("view", new StatusView(status), "hasReport", hasReport));
   }
 
   private static List<Candidate> listCandidates(List<LossBar> bars) {

@@ -66,7 +66,11 @@ public record TrialDetail(
         ? null
         : Timeline.of(
             round,
-            result.counts() == null ? Map.of() : result.rounds().get(number - 1).lostByNode(),
+            result.listJudgedRounds().stream()
+                .filter(judged -> judged.number() == number)
+                .map(TrialResult.Round::lostByNode)
+                .findFirst()
+                .orElse(Map.of()),
             samples);
   }
 

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,7 +116,7 @@ class StatusPageTest {
     "GET /,other.example,403",
     "POST /,localhost,405",
     "DELETE /report.html,localhost,405",
-    "GET /report.html,localhost,404",
+    "GET /report.html,localhost,200",
     "GET /campaign.json,localhost,404",
     "GET /trials/%2e%2e/%2e%2e/report.html,localhost,404"
   })
@@ -137,8 +141,93 @@ class StatusPageTest {
                   .getBytes(UTF_8));
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .startsWith("HTTP/1.1 " + expectedStatus);
+          .startsWith("HTTP/1.1 " + expectedStatus)
+          .doesNotContain("outside the campaign");
     }
+  }
+
+  @Test
+  void refreshKeepsTheSelectionAndTheFocus() throws Exception {
+    AtomicReference<CampaignStatus> status = new AtomicReference<>(createStatus(1_200, 0));
+    try (Browser browser = Browser.startOrSkip(directory, 1_366, 768);
+        ReadOnlyHttpServer server = StatusPages.startServer(ANY_PORT, directory, status::get)) {
+      // A trial's report links here before the campaign has written its own.
+      browser.loadPage("http://" + server.getEndpoint() + "/report.html#matrix");
+      browser.evaluateExpression("document.querySelector('#faults-0 summary').focus()");
+      browser.evaluateExpression(
+          "getSelection().selectAllChildren(document.querySelector('#profile-2 h2'))");
+      Files.writeString(directory.resolve("report.html"), "the report");
+
+      status.set(createStatus(2_400, 700));
+      browser.awaitText("2,400 of 3,000 trials finished");
+
+      assertThat(browser.evaluateExpression("getSelection().toString()").asText())
+          .isEqualTo("async-control: control");
+      assertThat(browser.evaluateExpression("document.activeElement.parentNode.id").asText())
+          .isEqualTo("faults-0");
+      String updatedHtml = readMainHtml(browser);
+      browser.loadPage("http://" + server.getEndpoint() + "/");
+      assertThat(updatedHtml).isEqualTo(readMainHtml(browser));
+    }
+  }
+
+  @Test
+  void frozenServerIsReportedWhileItsRequestIsOpen() throws Exception {
+    AtomicReference<CompletableFuture<CampaignStatus>> reply =
+        new AtomicReference<>(CompletableFuture.completedFuture(CampaignStatus.STARTING));
+    try (Browser browser = Browser.startOrSkip(directory, 1_366, 768);
+        ReadOnlyHttpServer server =
+            StatusPages.startServer(ANY_PORT, directory, () -> reply.get().join())) {
+      browser.loadPage("http://" + server.getEndpoint() + "/");
+      // Without a timeout, only the warning's own timer can show it.
+      browser.evaluateExpression("void (AbortSignal.timeout = () => new AbortController().signal)");
+      reply.set(new CompletableFuture<>());
+      try {
+        browser.awaitText("the server does not respond.");
+      } finally {
+        reply.get().complete(createStatus(1_200, 0));
+      }
+
+      browser.awaitText("1,200 of 3,000 trials finished");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STOPPED,true,true",
+    "STOPPED,false,false",
+    "COMPLETE,true,true",
+    "RUNNING,true,false"
+  })
+  void linksTheReportOfACampaignWithoutACoordinator(
+      CampaignStatus.State state, boolean hasReport, boolean expectedLink) throws IOException {
+    if (hasReport) {
+      Files.writeString(directory.resolve("report.html"), "the report");
+    }
+    CampaignStatus status =
+        new CampaignStatus(
+            CampaignStatus.FORMAT_VERSION,
+            state,
+            "night",
+            null,
+            false,
+            null,
+            0.01,
+            CampaignStatus.STARTING.trials(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
+
+    try (ReadOnlyHttpServer server = StatusPages.startServer(ANY_PORT, directory, () -> status)) {
+      String page = IOUtils.toString(URI.create("http://" + server.getEndpoint() + "/"), UTF_8);
+
+      assertThat(page.contains("Open the report")).isEqualTo(expectedLink);
+    }
+  }
+
+  private static String readMainHtml(Browser browser) throws Exception {
+    return browser.evaluateExpression("document.querySelector('main').outerHTML").asText();
   }
 
   private static double measureFirstBar(Browser browser) throws Exception {

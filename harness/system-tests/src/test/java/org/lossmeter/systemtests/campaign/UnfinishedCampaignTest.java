@@ -73,8 +73,11 @@ class UnfinishedCampaignTest extends SimulatedCampaignFixture {
 
     assertThat(fixture.runCommand(4, "verify", "out")).contains("unfinished attempt", "--resume");
     assertThat(fixture.runCommand(5, "report", "clean", "out"))
-        .contains("an unknown number lost in 1 failover", "1 injected fault went uncounted")
-        .doesNotContain("lost 0");
+        .contains(
+            "0 lost in 1 failover, unknown in 1 attempt",
+            "1 trial still to be collected)",
+            "1 injected fault went uncounted")
+        .doesNotContain("lost in 2 failovers", "(exact)");
 
     copyDirectory("out", "killed");
     startNight("out").awaitExit(3);
