@@ -462,6 +462,20 @@ class DiagnosisTest {
     assertThat(findMechanisms("failover.require_quorum=false")).isEqualTo("no_quorum");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, stale_candidate", "false, ''"})
+  void findsStaleReplicaThatAnotherToolPreferredToARestartedOne(
+      boolean successorWasCutOff, String expected) {
+    failOver(12_000, "first");
+    if (successorWasCutOff) {
+      addStep("link-stall", OLD, NEW);
+    }
+    roles.add(RoleObservation.ofRole(12_100, OTHER, NodeRole.UNREACHABLE));
+    addRole(13_000, OTHER, NodeRole.REPLICA, 1, "second");
+
+    assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
+  }
+
   @Test
   void findsLostSiteOnlyIfTheSuccessorIsInAnotherOne() {
     failOver(13_000, "second");

@@ -23,8 +23,9 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
   }
 
   /**
-   * Returns the ways in which replicas that restarted before the promotion drop confirmed writes.
-   * Nothing shows how many they dropped, so these apply only if no other cause does.
+   * Returns the ways in which replicas that restarted before the promotion drop confirmed writes,
+   * or are skipped. Nothing shows how many they dropped, so these apply only if no other cause
+   * does.
    */
   List<LossCause> listRestartCauses() {
     List<LossCause> causes = new ArrayList<>();
@@ -41,7 +42,7 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
             .forEach(causes::add);
       }
     }
-    return causes;
+    return causes.isEmpty() ? findSkippedReplica().stream().toList() : causes;
   }
 
   /** Returns the settings that make the failover tool compare every node's position. */
@@ -123,6 +124,29 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
                         .formatted(successor.node(), node, peer),
                     "The failover tool promoted a stale replica without asking the one that had the writes.",
                     "Promote only after every node that may hold an acknowledged write has reported its position. Writes stay down until then.",
+                    listQuorumOverrides(round)));
+  }
+
+  /** Another failover tool records no positions, and may skip a replica that has just returned. */
+  private Optional<LossCause> findSkippedReplica() {
+    if (round.hasBuiltinManager()
+        || round.isPromotedByOperator(successor)
+        || !round.wasBehind(node, successor.node(), successor.millis())) {
+      return Optional.empty();
+    }
+    return round
+        .streamPeers(node)
+        .filter(peer -> !round.wasBehind(node, peer, successor.millis()))
+        .filter(peer -> round.findRestart(peer, successor.millis()).isPresent())
+        .findFirst()
+        .map(
+            peer ->
+                new LossCause(
+                    LossMechanism.STALE_CANDIDATE,
+                    "%s had been down or cut off from %s, and was promoted after %s had restarted."
+                        .formatted(successor.node(), node, peer),
+                    "The failover tool preferred a stale replica to the restarted one that had received the writes.",
+                    "Promote the replica that has received the most, also if it has just restarted.",
                     listQuorumOverrides(round)));
   }
 
