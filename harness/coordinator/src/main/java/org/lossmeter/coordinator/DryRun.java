@@ -3,6 +3,7 @@ package org.lossmeter.coordinator;
 import java.io.IOException;
 import java.util.List;
 import org.lossmeter.adapter.Adapters;
+import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.fleet.Fleet;
@@ -25,6 +26,7 @@ public final class DryRun {
     Preflight.warnOfUnreadFiles(trials, options.log());
     if (options.fleet().isLocal()) {
       trials.forEach(Adapters::checkDiskFaults);
+      trials.forEach(NamespaceBackend::checkMachine);
       return List.of(Fleet.measureLocalMachine(options.outputDirectory()));
     }
     try (Fleet fleet = options.openFleet()) {

@@ -115,6 +115,20 @@ class LauncherTest {
   }
 
   @Test
+  void dryRunRefusesNamespacesThatTheMachineCannotFilter() throws Exception {
+    String output =
+        runScript(
+            """
+            mkdir programs && ln -s /bin/false programs/nft
+            PATH=$PWD/programs:$PATH
+            lossmeter trial --dry-run --set conditions.network=namespace
+            echo "exit code $?"
+            """);
+
+    assertThat(output).contains("namespace needs iproute2, nftables", "exit code 2");
+  }
+
+  @Test
   void refusesMoreConnectionsThanOpenFileLimit() throws Exception {
     String output =
         runScript(
