@@ -1,13 +1,12 @@
 package org.lossmeter.controller.log;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,7 +43,7 @@ public final class ControllerLog {
   /** The recovered {@link LargeValue}s, which stay compressed until they are needed. */
   private final Map<StoredRows, byte[]> recoveredValues = new HashMap<>();
 
-  private final Set<CompletableFuture<?>> pendingDecisions = new HashSet<>();
+  private final List<CompletableFuture<?>> pendingDecisions = new ArrayList<>();
   private long totalBytes;
   private boolean closed;
 
@@ -129,8 +128,8 @@ public final class ControllerLog {
                       failure == null
                           ? result.complete(value)
                           : result.completeExceptionally(failure));
+      pendingDecisions.removeIf(CompletableFuture::isDone);
       pendingDecisions.add(delivery);
-      delivery.thenRun(() -> pendingDecisions.remove(delivery));
     }
     return result;
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
@@ -56,6 +57,27 @@ class RecordedFindingsTest {
     assertThat(ledgerAgent.segments.listFindings())
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(20L);
+  }
+
+  /** Only a controller turns the ledger's decisions into segments. */
+  @Test
+  void committedRoundCountsIfNoControllerOutlastsItsDecision() {
+    trial.rows.absent.add(1, 11, 30);
+    trial.readListener = () -> trial.agent.eventDelayMillis = 500;
+    trial.startController();
+    while (trial.ledger.getDecisions().keySet().stream()
+        .noneMatch(key -> key.endsWith("/result"))) {
+      trial.simulator.runNextEvent();
+    }
+    trial.killController();
+
+    KnownIssue.expectFailure(
+        "committed-round-without-controller",
+        "rounds with a loss",
+        () ->
+            assertThat(trial.agent.segments.listFindings())
+                .as("rounds with a loss")
+                .anyMatch(round -> round.lossBounds().lower() == 20));
   }
 
   @Test
@@ -131,6 +153,23 @@ class RecordedFindingsTest {
 
   @Test
   void replacementDoesNotRepeatARestoreThatFailed() {
+    trial.cluster.restoreFailure = new IOException("diverged");
+    trial.agent.segmentListener =
+        segment -> {
+          if (segment.recording().trial().observations().roundsFailure() == null) {
+            return false;
+          }
+          trial.agent.segmentListener = later -> false;
+          trial.cluster.restoreFailure = null;
+          trial.runAt(trial.simulator.getNowMillis() + 100, trial::startController);
+          return true;
+        };
+
+    assertThat(trial.runToRecording().observations().roundsFailure()).isNotNull();
+  }
+
+  @Test
+  void restartExcusesNoRestoreThatFailed() {
     trial.cluster.restoreFailure = new IOException("diverged");
     restartMachineAtSegment(
         trial,

@@ -13,7 +13,7 @@ import org.lossmeter.recording.observation.RoundsFailure;
 /** An operation whose machine is silent waits for that machine or its loss, and is repeated. */
 class SilentMachineTest {
   private static final long SILENCE_MILLIS = 50_000;
-  private static final IOException TIMEOUT = new IOException("no reply");
+  private final IOException timeout = new IOException("no reply");
 
   private final FakeTrial trial = FakeTrial.ofRounds(2).electAfterEachKill();
   private boolean silenced;
@@ -31,8 +31,8 @@ class SilentMachineTest {
                 trial.simulator.getNowMillis() + 100,
                 () ->
                     silenceMachine(
-                        () -> trial.cluster.replicationFailure = TIMEOUT,
-                        () -> trial.cluster.replicationFailure = recovers ? null : TIMEOUT));
+                        () -> trial.cluster.replicationFailure = timeout,
+                        () -> trial.cluster.replicationFailure = recovers ? null : timeout));
 
     assertOutcome(recovers, RoundsFailure.Kind.REPLICATION);
   }
@@ -55,7 +55,7 @@ class SilentMachineTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void restoreFailsOnlyWhileItsMachinesAnswer(boolean recovers) {
-    trial.cluster.restoreFailure = TIMEOUT;
+    trial.cluster.restoreFailure = timeout;
     trial.cluster.restoreListener =
         () ->
             silenceMachine(
@@ -63,7 +63,7 @@ class SilentMachineTest {
                 () ->
                     trial.runAt(
                         trial.simulator.getNowMillis() + 90_000,
-                        () -> trial.cluster.restoreFailure = recovers ? null : TIMEOUT));
+                        () -> trial.cluster.restoreFailure = recovers ? null : timeout));
 
     assertOutcome(recovers, RoundsFailure.Kind.RESTORE);
   }
@@ -88,7 +88,7 @@ class SilentMachineTest {
             trial.runAt(
                 trial.simulator.getNowMillis() + 100,
                 () -> {
-                  trial.cluster.replicationFailure = TIMEOUT;
+                  trial.cluster.replicationFailure = timeout;
                   trial.agent.active = false;
                 });
 

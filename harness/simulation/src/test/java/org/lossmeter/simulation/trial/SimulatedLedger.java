@@ -212,7 +212,8 @@ public final class SimulatedLedger implements LedgerPort, Host {
 
   @Override
   public CompletableFuture<Map<String, byte[]>> recoverDecisions() {
-    return CompletableFuture.completedFuture(new TreeMap<>(decisions));
+    return CompletableFuture.supplyAsync(
+        () -> new TreeMap<>(decisions), majority.isRunnable() ? Runnable::run : majority::runTask);
   }
 
   @Override

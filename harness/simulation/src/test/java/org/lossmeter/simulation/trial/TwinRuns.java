@@ -3,7 +3,6 @@ package org.lossmeter.simulation.trial;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
@@ -35,38 +34,39 @@ final class TwinRuns {
 
   /** What the trial finds without a failure of the harness. */
   enum Subject {
-    NOTHING(() -> NamedScenario.createSafePreset("kill-9", ROUND_COUNT)),
-    LOSS(
-        () ->
+    NOTHING,
+    LOSS,
+    FAILED_RESTORE,
+    MISSED_FAILOVER,
+    ANOMALY;
+
+    NamedScenario createScenario() {
+      String kill = "name: fault, action: signal, signal: kill, target: primary";
+      return switch (this) {
+        case NOTHING -> NamedScenario.createSafePreset("kill-9", ROUND_COUNT);
+        case LOSS ->
             createRounds("replication.mode=async")
                 .setDatabase(DatabaseModel.GTID)
                 .setSteps(
                     """
                     action: link-stall, target: primary, peers: replicas, duration: 400ms
                     action: wait, duration: 300ms
-                    name: fault, action: power-cut, target: primary""")),
-    /** The node that the first round killed hangs once it is restored. */
-    FAILED_RESTORE(
-        () ->
+                    name: fault, action: power-cut, target: primary""");
+        // The node that the first round killed hangs once it is restored.
+        case FAILED_RESTORE ->
             createRounds()
-                .setSteps("name: fault, action: signal, signal: kill, target: primary")
-                .addProcessFailure(random -> new Scenario.Failure("database-1", 9_500, 400_000))),
-    MISSED_FAILOVER(
-        () ->
+                .setSteps(kill)
+                .addProcessFailure(random -> new Scenario.Failure("database-1", 9_500, 400_000));
+        case MISSED_FAILOVER ->
             createRounds("fault.requires_failover=false")
-                .setSteps("name: fault, action: signal, signal: kill, target: primary")
+                .setSteps(kill)
                 .addProcessFailure(
-                    random -> new Scenario.Failure("failover-manager", 9_500, 400_000))),
-    ANOMALY(
-        () ->
+                    random -> new Scenario.Failure("failover-manager", 9_500, 400_000));
+        case ANOMALY ->
             createRounds("fault.requires_failover=false")
                 .setDatabase(DatabaseModel.GTID_DESTROYING_STATE)
-                .setSteps("name: fault, action: power-cut, target: primary"));
-
-    private final Supplier<NamedScenario> scenario;
-
-    Subject(Supplier<NamedScenario> scenario) {
-      this.scenario = scenario;
+                .setSteps("name: fault, action: power-cut, target: primary");
+      };
     }
 
     private static NamedScenario createRounds(String... overrides) {
@@ -109,11 +109,11 @@ final class TwinRuns {
   private TwinRuns() {}
 
   static Summary runSeed(long seed) {
-    Subject subject = Subject.values()[(int) (seed % Subject.values().length)];
+    Subject subject = List.of(Subject.values()).get((int) (seed % Subject.values().length));
     long index = seed / Subject.values().length;
     Random random = new Random(new SplittableRandom(seed).nextLong());
     Layout layout = random.nextBoolean() ? Layout.COMPACT : Layout.SPREAD;
-    Stage stage = Stage.values()[(int) (index % Stage.values().length)];
+    Stage stage = List.of(Stage.values()).get((int) (index % Stage.values().length));
     MachineFailure failure =
         new MachineFailure(
             KINDS.get((int) (index / Stage.values().length % KINDS.size())),
@@ -128,7 +128,7 @@ final class TwinRuns {
   }
 
   static Summary runTwins(long seed, Subject subject, Layout layout, MachineFailure failure) {
-    NamedScenario scenario = subject.scenario.get().setLayout(layout);
+    NamedScenario scenario = subject.createScenario().setLayout(layout);
     TrialSimulation.Summary reference =
         TrialSimulation.runSeed(seed, scenario::drawScenario, TrialMutation.NONE);
     scenario.addMachineFailure(unused -> failure);
