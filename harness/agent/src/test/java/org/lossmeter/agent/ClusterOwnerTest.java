@@ -124,7 +124,8 @@ class ClusterOwnerTest extends AgentFixture {
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
     api.deleteAttempt(GENERATION, ATTEMPT_ID).join();
 
-    assertThat(api.getCleanupFailure(GENERATION, "staging").join()).contains("exited with code");
+    assertThat(api.getCleanupFailure(GENERATION, "staging").join())
+        .contains("exited with code", hookLog.getFileName().toString());
     assertThat(api.getCleanupFailure(GENERATION, "staging").join()).contains(ATTEMPT_ID);
     assertThat(api.getCleanupFailure(GENERATION + 1, "staging").join()).isEmpty();
   }

@@ -40,6 +40,8 @@ public final class AttemptFiles {
   /** That of the logs to which users' programs write. */
   private static final String OUTPUT_EXTENSION = ".log";
 
+  private static final int MAX_QUOTED_BYTES = 400;
+
   private final Path directory;
   private final SegmentStore segments;
   private volatile @Nullable String committedDigest;
@@ -101,6 +103,18 @@ public final class AttemptFiles {
               .warn("Cannot remove the passwords from {}", file, e);
         }
       }
+    }
+  }
+
+  /** Returns a phrase with the masked end of what {@code log} has from {@code minOffset} on. */
+  String quoteLogEnd(Path log, long minOffset) {
+    long offset = Math.max(minOffset, log.toFile().length() - MAX_QUOTED_BYTES);
+    try {
+      String text =
+          new String(passwordMask.readRange(log, offset, MAX_QUOTED_BYTES), StandardCharsets.UTF_8);
+      return text.isBlank() ? "" : " (its output ends with: " + text.strip() + ")";
+    } catch (IOException e) {
+      return "";
     }
   }
 

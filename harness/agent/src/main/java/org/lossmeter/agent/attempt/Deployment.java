@@ -2,6 +2,7 @@ package org.lossmeter.agent.attempt;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -235,11 +236,16 @@ public final class Deployment {
   }
 
   void cleanUpCluster() {
+    Path log = files.getProcessFiles("hooks").getLogFile();
+    long outputOffset = log.toFile().length();
+    String failure =
+        hooks.runCleanupHook(
+            LocalConfiguration.load(options.localConfigurationFile()), plan.settings());
+    files.removePasswords();
+    // The coordinator has fetched the logs before this hook ran.
     cleanupFailures.recordResult(
         Objects.requireNonNull(plan.settings().database().cluster()),
-        hooks.runCleanupHook(
-            LocalConfiguration.load(options.localConfigurationFile()), plan.settings()));
-    files.removePasswords();
+        failure.isEmpty() ? "" : failure + files.quoteLogEnd(log, outputOffset));
   }
 
   public DatabaseAccess getDatabase() {

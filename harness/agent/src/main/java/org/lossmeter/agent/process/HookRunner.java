@@ -48,6 +48,8 @@ public final class HookRunner {
           "bandwidth",
           "share");
 
+  private static final String LOG_HINT = "; see hooks/output.log";
+
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final String attemptId;
@@ -111,12 +113,13 @@ public final class HookRunner {
     int exitCode = process.onExit().join().exitValue();
     if (exitCode != 0) {
       throw new IOException(
-          "hook \"%s\" %s; see hooks/output.log"
+          "hook \"%s\" %s%s"
               .formatted(
                   hook,
                   timedOut.get()
                       ? "was killed after " + Durations.format(timeout)
-                      : "exited with code " + exitCode));
+                      : "exited with code " + exitCode,
+                  LOG_HINT));
     }
   }
 
@@ -181,7 +184,8 @@ public final class HookRunner {
     } catch (IOException e) {
       LoggerFactory.getLogger(HookRunner.class)
           .warn("The cleanup_hook of attempt {} failed: {}", attemptId, e.getMessage());
-      return "the cleanup_hook of attempt %s failed: %s".formatted(attemptId, e.getMessage());
+      return "the cleanup_hook of attempt %s failed: %s"
+          .formatted(attemptId, String.valueOf(e.getMessage()).replace(LOG_HINT, ""));
     }
   }
 
