@@ -81,7 +81,7 @@ Every comparison of `counts()` with null, and of a verdict with `invalid`:
 ## Tests
 
 `FailedCollectionTest` runs the real coordinator against the real agent service, with a scripted controller. Its twin runs have the same history with and without
-a failed download, a failed listing or a partition that heals, and must give the same loss, exit code and seal. On 0.4.0, only its two runs without a failure pass.
+a failed download, a failed listing or a partition that heals, and must give the same loss, exit code and seal. On 0.4.0, the twins without a failure passed, and the others failed.
 
 These are named scenarios in real time. The seeded campaign and fleet simulations still model the collection, because it is blocking code.
 

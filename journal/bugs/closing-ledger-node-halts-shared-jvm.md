@@ -15,4 +15,4 @@ kills it only if a ping takes more than 10 s.
 **Cost.** Stopping an attempt takes as long as the stall. A host that was stopped by a signal is still killed to end one of its nodes.
 
 **Tests.** `LedgerSocketTest.closeOutlastsAStalledDisk`, `RoleHostTest.answersAPingWithoutEndingAnInstance`. The agent's side has no test in CI, because it
-needs a stall of over 20 s.
+needs a stall of over 20 s. In one real run with a stall of 35 s, all three JVMs survived.

@@ -19,4 +19,4 @@ after seven further campaigns. It now keeps the copy of an attempt without count
 **Cost.** The command downloads and judges the copies of open attempts and of those without counts.
 
 **Tests.** `FailedCollectionTest.pruningKeepsTheCopiesOfAnUncollectedAttempt` and `operatorCanDiscardAnUncollectedAttemptWithoutAFinding`,
-`EvictionTest`.
+`EvictionTest`, `PruneCheckTest`.
