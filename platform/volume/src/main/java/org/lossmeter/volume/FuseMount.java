@@ -33,6 +33,7 @@ final class FuseMount {
   private final Pointer replyPointer = Native.getDirectBufferPointer(replyBuffer);
   private CompletableFuture<Void> unmounted = new CompletableFuture<>();
   private int descriptor = -1;
+  private String holderThreadId = "";
 
   FuseMount(String mountPoint) {
     this.mountPoint = mountPoint;
@@ -56,7 +57,13 @@ final class FuseMount {
     Thread holder = new Thread(() -> holdMount(options, mounted, end), "mount");
     holder.setDaemon(true);
     holder.start();
-    return IoFutures.awaitResult(mounted);
+    holderThreadId = IoFutures.awaitResult(mounted);
+    return holderThreadId;
+  }
+
+  /** Returns the path by which another process reaches the mount. */
+  Path getRootPath() {
+    return Path.of("/proc", holderThreadId, "root", mountPoint);
   }
 
   private void holdMount(

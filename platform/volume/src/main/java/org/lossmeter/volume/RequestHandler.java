@@ -73,6 +73,7 @@ final class RequestHandler {
   private final SyncQueue syncs;
   private final StorageControl faults;
   private final FileTree tree;
+  private final RenameQueue renames;
   private final int features;
   private final Map<Long, List<Map.Entry<String, Inode>>> listingsByHandle = new HashMap<>();
   private long lastHandle;
@@ -92,6 +93,11 @@ final class RequestHandler {
     this.faults = faults;
     this.features = FEATURES | (writeMode == Volume.WriteMode.WRITE_BACK ? WRITEBACK_CACHE : 0);
     this.tree = new FileTree(contents, cache);
+    this.renames = new RenameQueue(mount, tree);
+  }
+
+  RenameQueue getRenames() {
+    return renames;
   }
 
   void handleRequest(FuseRequest request) throws IOException {
@@ -105,6 +111,7 @@ final class RequestHandler {
       }
       case INTERRUPT -> {} // A signal does not interrupt a disk operation.
       case FSYNC, FSYNCDIR -> syncs.startSync(request, getInode(request));
+      case RENAME -> renameLink(request);
       default -> {
         try {
           putReply(request, mount.startReply());
@@ -153,16 +160,24 @@ final class RequestHandler {
         putEntry(reply, inode);
       }
       case UNLINK, RMDIR -> tree.removeLink(readLink(request, 0));
-      case RENAME ->
-          tree.moveLink(
-              readLink(request, 8),
-              new Inode.Link(tree.getInode(body.getLong(0)), request.readNextName()));
       case OPENDIR -> reply.putLong(++lastHandle).putLong(0);
       case READDIR -> putDirectoryEntries(request, reply);
       case RELEASEDIR -> listingsByHandle.remove(body.getLong(0));
       case STATFS -> putCapacity(reply);
       // After ENOSYS for OPEN, CREATE or FLUSH, the kernel omits that request.
       default -> throw new OperationRefusedException(Errno.ENOSYS);
+    }
+  }
+
+  private void renameLink(FuseRequest request) throws IOException {
+    Inode.Link source = readLink(request, 8);
+    Inode.Link target =
+        new Inode.Link(tree.getInode(request.body().getLong(0)), request.readNextName());
+    if ((features & WRITEBACK_CACHE) != 0
+        && target.directory().children.containsKey(target.name())) {
+      renames.startRename(request.id(), source, target);
+    } else {
+      renames.applyRename(request.id(), source, target);
     }
   }
 

@@ -27,6 +27,7 @@ final class VolumeMain {
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long POWER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long RENAME_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final int POLL_ENTRY_BYTES = 8;
   private static final int POLL_RESULT_OFFSET = 6;
   private static final short POLLIN = 1;
@@ -74,6 +75,9 @@ final class VolumeMain {
     while (true) {
       long timeoutNanos = Math.min(IDLE_TIMEOUT_NANOS, syncs.advanceSyncs());
       boolean powered = supply.hasPower(nodeNumber);
+      if (powered && !handler.getRenames().isEmpty()) {
+        timeoutNanos = Math.min(timeoutNanos, RENAME_POLL_NANOS);
+      }
       awaitInput(powered, powered ? timeoutNanos : Math.min(timeoutNanos, POWER_POLL_NANOS));
       if (pollEntries.getShort(POLL_RESULT_OFFSET) != 0) {
         String command = commands.readLine();
@@ -85,7 +89,10 @@ final class VolumeMain {
         boolean writesBack = !faults.isStalled() && !faults.isFailing();
         cache.writeBack(
             System.nanoTime() - (writesBack ? WriteCache.WRITEBACK_NANOS : Long.MAX_VALUE / 2));
-        serveRequest();
+        boolean hasFlushedRename = handler.getRenames().hasFlushedRename();
+        if (!serveRequest() && hasFlushedRename) {
+          handler.getRenames().completeRename();
+        }
       } else if (Caller.hasAgentExited()) {
         return;
       }

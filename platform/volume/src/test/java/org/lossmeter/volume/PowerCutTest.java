@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.storage.DiscardedWrites;
 
 class PowerCutTest extends VolumeFixture {
@@ -187,13 +186,22 @@ class PowerCutTest extends VolumeFixture {
     cutPower();
 
     supply.setPower(List.of(1), true);
-    String content = runScript("cat a b c d e");
-    Runnable assertion = () -> assertThat(content).isEqualTo("new".repeat(5));
-    if (writeMode == Volume.WriteMode.WRITE_BACK) {
-      KnownIssue.expectFailure("rename-of-open-file", "newnewnewnewnew", assertion);
-    } else {
-      assertion.run();
-    }
+    assertThat(runScript("cat a b c d e")).isEqualTo("new".repeat(5));
+  }
+
+  @Test
+  void renameKeepsEveryEarlierWriteToAnOpenFileAndNoLaterOne() throws IOException {
+    runScript("printf old >log; sync log");
+    startServer(
+        "file = os.open('partial', os.O_WRONLY | os.O_CREAT); os.write(file, b'a' * (8 << 20));"
+            + " os.pwrite(file, b'end', 64 << 20); os.rename('partial', 'log');"
+            + " os.pwrite(file, b'unsynced', (64 << 20) + 3); os.close(file)");
+    supply.setPower(List.of(1), false);
+
+    cutPower();
+
+    supply.setPower(List.of(1), true);
+    assertThat(runScript("tr -cd a <log | wc -c; tail -c 3 log")).isEqualTo((8 << 20) + "\nend");
   }
 
   @Test
