@@ -33,6 +33,8 @@ final class MysqlServerSetup implements ServerSetup {
   private static final String SOCKET_FILE = "server.sock";
   private static final String INSTALL_SCRIPT = "install.sql";
 
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
   /** The options that cannot change after the installation. */
   private static final List<String> INSTALL_OPTIONS =
       List.of("innodb_page_size", "lower_case_table_names");
@@ -79,6 +81,18 @@ final class MysqlServerSetup implements ServerSetup {
         server.toString(),
         "--defaults-file=" + directory.resolveServerPath(OPTION_FILE),
         "--init-file=" + directory.resolveServerPath(script));
+  }
+
+  /**
+   * MariaDB takes the device of /dev/shm for persistent memory, and maps its redo log there. Every
+   * commit then survives a crash, and no option prevents that.
+   */
+  @Override
+  public boolean changesDurabilityOn(Path directory) throws IOException {
+    return flavor instanceof MariadbFlavor
+        && Files.exists(SHARED_MEMORY)
+        && Files.getAttribute(directory, "unix:dev")
+            .equals(Files.getAttribute(SHARED_MEMORY, "unix:dev"));
   }
 
   @Override

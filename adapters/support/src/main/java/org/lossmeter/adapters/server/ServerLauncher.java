@@ -25,6 +25,7 @@ import org.lossmeter.settings.ServerCertificate;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.storage.DiscardedWrites;
 import org.lossmeter.volume.Volume;
+import org.lossmeter.volume.VolumeProbe;
 
 /**
  * Starts database servers as an unprivileged user. If the trial has a disk fault, every node's
@@ -176,7 +177,7 @@ public final class ServerLauncher implements NodeLauncher, DiskSupport, LogDamag
   private ServerDirectory createDirectory(ProcessConfiguration node) throws IOException {
     Path dataDirectory = Files.createDirectories(Path.of(node.dataDirectory())).toRealPath();
     ProcessPlan process = node.plan().getProcess(node.name());
-    if (process.role() != Role.DATABASE || !ServerFaults.needsVolume(node.plan().settings())) {
+    if (process.role() != Role.DATABASE || !needsVolume(node, dataDirectory)) {
       return new ServerDirectory(dataDirectory.resolve("server"), null);
     }
     Volume.Controls controls =
@@ -190,6 +191,24 @@ public final class ServerLauncher implements NodeLauncher, DiskSupport, LogDamag
         dataDirectory.resolve("server"),
         (backingDirectory, mountPoint) ->
             Volume.mountDirectory(backingDirectory, mountPoint, controls, wrapper));
+  }
+
+  private boolean needsVolume(ProcessConfiguration node, Path dataDirectory) throws IOException {
+    if (ServerFaults.needsVolume(node.plan().settings())) {
+      return true;
+    }
+    if (!setup.changesDurabilityOn(dataDirectory)) {
+      return false;
+    }
+    try {
+      VolumeProbe.checkMachine(/* delaysSyncs= */ false);
+    } catch (IOException e) {
+      throw new IOException(
+          "the filesystem of %s changes the server's durability; use a directory on a disk, or provide %s"
+              .formatted(dataDirectory, e.getMessage()),
+          e);
+    }
+    return true;
   }
 
   private UnaryOperator<List<String>> getNetworkWrapper(ProcessConfiguration node) {

@@ -29,6 +29,14 @@ public interface ServerSetup {
     return false;
   }
 
+  /**
+   * Returns whether the filesystem of {@code directory} would make the server more or less durable
+   * than a disk does. The server then reaches its files through a FUSE volume.
+   */
+  default boolean changesDurabilityOn(Path directory) throws IOException {
+    return false;
+  }
+
   /** See {@link org.lossmeter.adapter.NodeLauncher#restoreNode}. */
   default void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
     request.process().startOrThrow();
