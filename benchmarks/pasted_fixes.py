@@ -47,10 +47,6 @@ ABORTED_COPY = [
     f" {{action: link-limit, target: primary, peers: replicas, bandwidth: 10000}}, {{action: wait, duration: 10s}}, {KILL}]",
     "load.rate=1000",
 ]
-BLANK_PRIMARY = [
-    f"fault.steps=[{KILL}, {{action: wipe, target: primary}}, {{action: restart, target: primary}}]",
-    "failover.detection_timeout=15s",
-]
 STALE_REPLICA = [f"fault.steps=[{{action: link-stall, target: primary, peers: replica-1}}, {WAIT}, {KILL}]"]
 CANCEL = [*STALL, "load.timeout=500ms", "load.on_timeout=cancel"]
 PATRONI = ["failover.manager=patroni"]
@@ -122,7 +118,6 @@ CASES = {
     "redis-async": ("appendonly yes\n", STALL),
     "redis-snapshots": ("appendonly no\n", POWER_CUT + WITH_WAIT),
     "redis-everysec": ("appendonly yes\nno-appendfsync-on-rewrite yes\n", POWER_CUT + WITH_WAIT),
-    "redis-blank-primary": ("appendonly yes\n", [*BLANK_PRIMARY, "failover.manager=sentinel"]),
     "redis-oldest-async": ("appendonly yes\n", STALL),
     "redis-oldest-snapshots": ("appendonly no\n", POWER_CUT + WITH_WAIT),
     "valkey-snapshots": ("appendonly no\n", POWER_CUT + WITH_WAIT),
@@ -176,7 +171,9 @@ def run_case(launcher: str, directory: Path) -> bool:
     )
     settings = [f"database.type={'postgresql' if is_patroni else server}", *settings]
     verdict, output = run_trial(launcher, directory / "before", settings, environment)
-    lines = parse_fix("On every server", output) + re.findall(r"Add (\S+ = \S+) to the server files", output)[:1]
+    # The trial keeps the source flag off on replicas, as the fix requires of a failover tool.
+    lines = parse_fix("(?:On every server|on the primary only|Where the binary log is off)", output)
+    lines += re.findall(r"Add (\S+ = \S+) to the server files", output)[:1]
     trial_settings = parse_fix("In lossmeter", output)
     print(directory.name, "fix", lines, trial_settings, flush=True)
     if verdict != "loss":

@@ -182,6 +182,11 @@ abstract class MysqlFamilyAdapter
   }
 
   @Override
+  public String describeFix(Map<String, String> valuesByName) {
+    return FixInstructions.describeFix(valuesByName, DatabaseAdapter.super::describeFix);
+  }
+
+  @Override
   public Optional<String> findSettingProblem(String name, String value) {
     if (ServerVariables.normalizeName(name).matches("rpl_semi_sync_.*_enabled")
         && !value.matches("(?i)on|off|true|false|1|0")) {

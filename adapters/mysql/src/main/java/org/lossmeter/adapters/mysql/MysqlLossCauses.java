@@ -121,9 +121,16 @@ final class MysqlLossCauses {
                 safeValues.put(name, value);
               }
             });
+    if (!normalized.isEnabled(ServerVariables.SOURCE_ENABLED)
+        && isAdded(server, "log_bin")
+        && settings.database().configuration() != null) {
+      safeValues.put("log_bin", ServerOptions.BINARY_LOG_NAME);
+    }
     LossCause fix = LossCause.ofUnsafeSettings(safeValues);
     causes.add(
-        safeValues.containsKey(normalized.getServerName(ServerVariables.TIMEOUT))
+        Stream.of(ServerVariables.TIMEOUT, ServerVariables.SOURCE_ENABLED)
+                .map(normalized::getServerName)
+                .anyMatch(safeValues::containsKey)
             ? new LossCause(fix.mechanism(), "", "", TOGGLE_REMEDY, fix.overrides())
             : fix);
     return causes.stream().map(cause -> applyStatedSpelling(cause, settings)).toList();

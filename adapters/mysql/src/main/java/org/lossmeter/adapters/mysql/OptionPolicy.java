@@ -45,6 +45,15 @@ final class OptionPolicy extends ConfigurationFormat {
     return ALIASES.getOrDefault(stem, stem);
   }
 
+  /**
+   * Returns whether an entry of {@code database.settings} only supplies what semi-sync needs: its
+   * plug-ins, or the binary log under the name that every trial gives it.
+   */
+  static boolean isPrerequisite(String name, String value) {
+    return SemiSyncPlugins.isLoadSetting(name, value)
+        || (name.equals("log_bin") && value.equals(ServerOptions.BINARY_LOG_NAME));
+  }
+
   @Override
   public String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replace('-', '_');
@@ -52,9 +61,7 @@ final class OptionPolicy extends ConfigurationFormat {
 
   @Override
   public Optional<String> findProblem(String name, String value) {
-    return SemiSyncPlugins.isLoadSetting(name, value)
-        ? Optional.empty()
-        : super.findProblem(name, value);
+    return isPrerequisite(name, value) ? Optional.empty() : super.findProblem(name, value);
   }
 
   @Override

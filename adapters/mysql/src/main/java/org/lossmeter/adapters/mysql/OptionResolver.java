@@ -226,7 +226,7 @@ final class OptionResolver {
   }
 
   private void addServerSetting(ServerOption setting) {
-    if (SemiSyncPlugins.isLoadSetting(setting.name(), String.valueOf(setting.value()))) {
+    if (OptionPolicy.isPrerequisite(setting.name(), String.valueOf(setting.value()))) {
       addUserOption(setting);
       return;
     }

@@ -87,6 +87,8 @@ record ServerProgram(Path path, Flavor flavor) {
                     switch (row.group(2)) {
                       case "TRUE" -> "ON";
                       case "FALSE", "(No default value)" -> "OFF";
+                      // MariaDB prints the argument that skip-log-bin stands for.
+                      case "0" -> row.group(1).equals("log-bin") ? "OFF" : "0";
                       default -> row.group(2);
                     }));
     return ServerVariables.normalizeNames(values);

@@ -2,6 +2,9 @@ package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.cause.LossMechanism;
@@ -21,5 +24,36 @@ class MysqlLossCausesTest {
               assertThat(line).contains(text);
               assertThat(mechanism).isEqualTo(LossMechanism.BACKLOG_LOST_AT_RESTART);
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rpl_semi_sync_source_enabled",
+        "rpl_semi_sync_master_enabled",
+        "loose-rpl-semi-sync-master-enabled"
+      })
+  void fixEnablesTheSourceFlagLastAndOnlyOnThePrimary(String name) {
+    String text =
+        new MysqlAdapter()
+            .describeFix(new TreeMap<>(Map.of(name, "ON", "rpl_semi_sync_replica_enabled", "ON")));
+
+    assertThat(text)
+        .containsSubsequence(
+            name + " is OFF on every replica",
+            "turn it on at a promotion, and off at a demotion",
+            "On every server, set rpl_semi_sync_replica_enabled=ON.",
+            "I/O thread")
+        .endsWith("on the primary only, set " + name + "=ON.");
+  }
+
+  @Test
+  void fixClearsTheSourceFlagOfReplicasBeforeItRaisesTheTimeout() {
+    assertThat(new MariadbAdapter().describeFix(Map.of("rpl_semi_sync_master_timeout", "9")))
+        .containsSubsequence(
+            "rpl_semi_sync_master_enabled is OFF on every replica",
+            "On every server, set rpl_semi_sync_master_timeout=9.");
+    assertThat(new MariadbAdapter().describeFix(Map.of("sync_binlog", "1")))
+        .isEqualTo("On every server, set sync_binlog=1.");
   }
 }

@@ -168,6 +168,15 @@ public class RedisAdapter
   }
 
   @Override
+  public String describeFix(Map<String, String> valuesByName) {
+    String settings = DatabaseAdapter.super.describeFix(valuesByName);
+    return valuesByName.containsKey(RedisConfiguration.APPEND_ONLY)
+        ? "First run CONFIG SET appendonly yes on every server, and wait until its rewrite has ended, because a server that restarts without an append-only file is empty. "
+            + settings
+        : settings;
+  }
+
+  @Override
   public Set<Action> listServerCommands() {
     return Set.of(Action.PROMOTE, Action.REPOINT, Action.CHANGE_SETTING);
   }

@@ -1,5 +1,6 @@
 package org.lossmeter.coordinator.reproduction;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.report.CampaignFiles;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.TrialFiles;
+import org.lossmeter.report.campaign.AutoRate;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
@@ -29,9 +31,15 @@ import org.lossmeter.settings.TrialSettings;
  * A recorded round that lost writes.
  *
  * @param localPrograms whether its servers or adapter came from a local configuration
+ * @param rateMeasured whether the rate in {@code template} is the result of {@code load.rate: auto}
  */
 public record LosingRound(
-    String attemptId, int number, boolean localPrograms, TrialTemplate template, StepList steps) {
+    String attemptId,
+    int number,
+    boolean localPrograms,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean rateMeasured,
+    TrialTemplate template,
+    StepList steps) {
 
   /**
    * Reads the round {@code number} of a trial, or by default the one with the largest loss. Of a
@@ -69,6 +77,7 @@ public record LosingRound(
         trial.attemptId(),
         selectedNumber,
         result.diagnosis().localPrograms(),
+        AutoRate.wasMeasured(trial),
         TrialTemplate.of(settings, RecordedSettings.listOverrides(settings, trial.settings())),
         StepList.of(RoundDraw.drawRound(settings, selectedNumber).steps()));
   }

@@ -20,6 +20,8 @@ public record ReproductionRequest(
     @Nullable Integer roundNumber,
     List<String> overrides,
     List<String> unsetNames) {
+  private static final String AUTO_RATE = "load.rate=auto";
+
   public ReproductionRequest {
     Stream.concat(overrides.stream(), unsetNames.stream())
         .filter(argument -> argument.matches("(?s)\\s*(seed|fault|harness_faults)\\b.*"))
@@ -31,6 +33,22 @@ public record ReproductionRequest(
                       + argument.split("=", 2)[0]
                       + ", because it is tested against the same fault, with new seeds");
             });
+  }
+
+  /**
+   * Refuses {@code changed} unless it has the load that was stated for {@code source}. A measured
+   * rate may be measured again, because safer settings may not sustain it.
+   */
+  void requireStatedLoad(LosingRound source, SettingsVariant changed) {
+    SettingsVariant stated =
+        new SettingsVariant(
+            source.template(),
+            source.rateMeasured() && overrides.contains(AUTO_RATE) ? List.of(AUTO_RATE) : List.of(),
+            changed.sizingCores(),
+            changed.resolver());
+    requireSameLoad(
+        stated.resolveSettings(source.steps()).load(),
+        changed.resolveSettings(source.steps()).load());
   }
 
   /**

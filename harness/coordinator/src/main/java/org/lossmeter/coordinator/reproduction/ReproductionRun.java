@@ -106,7 +106,7 @@ public final class ReproductionRun {
             .stream()
             .distinct()
             .toList();
-    ReproductionRequest.requireSameLoad(trials.get(0).load(), trials.get(trials.size() - 1).load());
+    request.requireStatedLoad(source, changed);
     Preflight.checkSettings(trials, options.fleet());
     Preflight.checkLocalCapacity(trials, options.fleet(), directory);
     OutputLock lock = OutputLock.acquire(directory);

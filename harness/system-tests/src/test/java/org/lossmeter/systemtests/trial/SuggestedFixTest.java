@@ -1,5 +1,10 @@
 package org.lossmeter.systemtests.trial;
 
+import org.lossmeter.recording.observation.ServerObservation;
+import org.lossmeter.adapter.AdapterContext;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -38,7 +43,9 @@ class SuggestedFixTest {
         "mysql > false > [mysqld]|lower_case_table_names = 0",
         "mysql > true > [mysqld]|plugin-load = semisync_slave.so",
         "mysql > true > [mysqld]|plugin-load = semisync_master.so;semisync_slave.so|rpl_semi_sync_master_enabled = 1|rpl_semi_sync_slave_enabled = 1",
+        "mysql > false > [mysqld]|skip-log-bin",
         "mariadb > false > [mysqld]|log_bin",
+        "mariadb > false > [mysqld]|skip-log-bin",
         "postgresql > false > synchronous_commit = off",
         "redis > false > appendonly no"
       })
@@ -55,8 +62,7 @@ class SuggestedFixTest {
     List<String> overrides =
         LossCauseSupport.of(adapter)
             .listPossibleCauses(
-                cluster.getContext().plan().settings(),
-                cluster.getObserver().describeServer(ServerCluster.NODE_1))
+                cluster.getContext().plan().settings(), describeServer())
             .stream()
             .flatMap(cause -> cause.overrides().stream())
             .filter(override -> override.startsWith(LossCause.SERVER_SETTING_PREFIX))
@@ -70,6 +76,20 @@ class SuggestedFixTest {
           file, adapter.formatSettingLine(parts[0], parts[1]) + "\n", StandardOpenOption.APPEND);
     }
     assertSafe(localFile, type, List.of());
+  }
+
+  /** Adds the trial's changes of the file, as the controller does. */
+  private ServerObservation describeServer() throws IOException {
+    AdapterContext context = cluster.getContext();
+    ServerObservation server = cluster.getObserver().describeServer(ServerCluster.NODE_1);
+    SortedMap<String, String> settings = new TreeMap<>(server.settings());
+    settings.putAll(
+        Objects.requireNonNull(
+                Adapters.inspectConfiguration(context.plan().settings(), context.localConfiguration())
+                    .nodes()
+                    .get(ServerCluster.NODE_1))
+            .summarizeConfiguration());
+    return new ServerObservation(server.node(), server.version(), settings);
   }
 
   private static void assertSafe(Path localFile, String type, List<String> overrides) {

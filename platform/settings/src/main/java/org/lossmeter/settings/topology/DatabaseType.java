@@ -2,8 +2,10 @@ package org.lossmeter.settings.topology;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.TrialSettings;
 
@@ -113,6 +115,16 @@ public interface DatabaseType {
   /** Returns an entry of {@code database.settings} in the syntax of the user's own file. */
   default String formatSettingLine(String name, String value) {
     return name + "=" + value;
+  }
+
+  /**
+   * Returns the sentences that tell a user how to apply {@code valuesByName}, which is not empty,
+   * to a running cluster. They must be safe to follow in their order, also after a failover.
+   */
+  default String describeFix(Map<String, String> valuesByName) {
+    return valuesByName.entrySet().stream()
+        .map(entry -> formatSettingLine(entry.getKey(), entry.getValue()))
+        .collect(Collectors.joining(", ", "On every server, set ", "."));
   }
 
   /**
