@@ -120,7 +120,9 @@ class MysqlInspectionTest {
             + MYSQL_PLUGINS
             + "|loose-rpl_semi_sync_source_wait_point=AFTER_SINC > line 4: loose-rpl_semi_sync_source_wait_point has a value that mysqld does not accept",
         "mariadb > innodb_flush_method=O_DIREKT > line 2: innodb_flush_method has a value that mariadbd does not accept",
-        "mariadb > " + MARIADB_FLAGS + "|skip-log-bin > line 4: skip-log-bin disables the binary log",
+        "mariadb > "
+            + MARIADB_FLAGS
+            + "|skip-log-bin > line 4: skip-log-bin disables the binary log",
         "mysql > " + MYSQL_PLUGINS + "|skip-log-bin > line 4: skip-log-bin disables the binary log",
         "mariadb > "
             + MARIADB_FLAGS

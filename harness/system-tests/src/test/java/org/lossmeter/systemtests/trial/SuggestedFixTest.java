@@ -1,10 +1,5 @@
 package org.lossmeter.systemtests.trial;
 
-import org.lossmeter.recording.observation.ServerObservation;
-import org.lossmeter.adapter.AdapterContext;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,17 +7,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LossCauseSupport;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AckPoint;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationMode;
@@ -61,8 +61,7 @@ class SuggestedFixTest {
     DatabaseAdapter adapter = Adapters.find(type);
     List<String> overrides =
         LossCauseSupport.of(adapter)
-            .listPossibleCauses(
-                cluster.getContext().plan().settings(), describeServer())
+            .listPossibleCauses(cluster.getContext().plan().settings(), describeServer())
             .stream()
             .flatMap(cause -> cause.overrides().stream())
             .filter(override -> override.startsWith(LossCause.SERVER_SETTING_PREFIX))
@@ -85,7 +84,8 @@ class SuggestedFixTest {
     SortedMap<String, String> settings = new TreeMap<>(server.settings());
     settings.putAll(
         Objects.requireNonNull(
-                Adapters.inspectConfiguration(context.plan().settings(), context.localConfiguration())
+                Adapters.inspectConfiguration(
+                        context.plan().settings(), context.localConfiguration())
                     .nodes()
                     .get(ServerCluster.NODE_1))
             .summarizeConfiguration());

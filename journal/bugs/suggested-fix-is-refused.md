@@ -1,0 +1,16 @@
+# "Rerun with the fix" was refused
+
+**Found by:** an independent tester (a model) of the servers. The last two cases were found while fixing it.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A trial with a `sentinel.conf` or `patroni.yml` got a command that exits with 2 | The fix replaced the failover tool by lossmeter's own, which reads no such file | A fix keeps the user's tool. The remedy remains as a sentence |
+| So did async MySQL with `skip-log-bin` | The fix enabled semi-sync without the binary log | It includes `log_bin=binlog`, which `database.settings` now accepts with that one value |
+| With two nodes, `failover.require_quorum=true` makes a trial refuse its fault | Nothing validated a fix | `Fix` loads each failover and load setting together with the trial's own, and omits a refused one |
+| MariaDB's semi-sync files with `skip-log-bin` were not refused, and ran with a binary log that no report listed | `mariadbd --help` prints that option as `0`, not as unset | `0` is read as OFF |
+
+The report filters the overrides, and the diagnosis keeps them, so stored results are unchanged.
+
+**Not fixed.** A report has no access to the user's files. If an async server keeps its data on a tmpfs, the rerun with semi-sync is still refused, with a message that names that line.
+
+**Test.** `FixTest`, the `skip-log-bin` cases of `SuggestedFixTest`, and one of `MysqlInspectionTest`. The case `redis-blank-primary` left `benchmarks/pasted_fixes.py`, because its only fix was another tool.
