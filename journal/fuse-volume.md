@@ -69,7 +69,7 @@ neither its disk nor a replica acknowledged that interval's writes and lost them
 | A proxy for the clients | One more hop for every write |
 | **Workers send nothing after the flag** | Only writes that were already on their way can be acknowledged. It costs one read of shared memory for each send |
 
-A worker on another machine cannot read the flag, so `stop_lag_micros` still bounds its extra writes.
+A worker on another machine cannot read the flag, so it got the proxy later; see [bugs/remote-worker-after-cut.md](bugs/remote-worker-after-cut.md).
 
 ## A cut that found nothing to lose
 
@@ -133,5 +133,4 @@ With the fixes ffe2683e and 55c8c880 added, three cuts of a safe Patroni cluster
 The cut then [changed](bugs/exit-during-power-cut.md), so a part was repeated on 1e62166d. None of 40 safe cuts and 5 cuts with a survivor lost a write. `remote_write` and
 `everysec` under `disk-stall` each lost writes in 5 of 5.
 
-**Not fixed: `rename-of-open-file`.** The kernel still holds the file's pages when the RENAME request arrives. The volume would have to fetch them with
-`FUSE_NOTIFY_RETRIEVE` and defer its reply, or run in the slow mode. Neither was tried.
+[`rename-of-open-file`](bugs/rename-of-open-file.md) was fixed later.

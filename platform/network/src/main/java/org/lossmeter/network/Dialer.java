@@ -29,6 +29,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Sites;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.Link;
 
 /**
  * Opens one process's connections to the other processes of its attempt, over emulated links. A
@@ -180,7 +181,7 @@ public final class Dialer implements AutoCloseable {
     Endpoint route = plan.resolveRoute(selfName, peer);
     boolean direct = route.equals(plan.getProcess(peer).address());
     return Channels.connect(
-        route,
+        direct && worker ? plan.resolveLinkEnd(selfName, peer, Link.MAIN_PORT) : route,
         loop,
         channel -> {
           if (direct) {

@@ -170,4 +170,17 @@ public record AttemptPlan(
         .findFirst()
         .orElseGet(() -> getProcess(to).resolvePort(port));
   }
+
+  /**
+   * Returns the address at which the emulated link from the process {@code from} ends: the {@link
+   * ProxyPlan#isIngress ingress proxy} of {@code to} if that applies, and otherwise its port.
+   */
+  public Endpoint resolveLinkEnd(String from, String to, String port) {
+    ProcessPlan sender = getProcess(from);
+    if (sender.agent().equals(getProcess(to).agent())) {
+      return getProcess(to).resolvePort(port);
+    }
+    return resolveRoute(
+        sender.role() == Role.WORKER ? ProxyPlan.REMOTE_CLIENTS : ProxyPlan.REMOTE_PEERS, to, port);
+  }
 }

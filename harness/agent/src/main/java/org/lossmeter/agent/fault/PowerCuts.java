@@ -36,8 +36,8 @@ import org.lossmeter.storage.StorageControl;
 
 /**
  * The power of an attempt's processes on this machine. One store to the {@link PowerSupply} ends
- * the syncs and the proxied traffic of all targets, and this machine's workers send them nothing
- * more. SIGSTOP follows for the connections that have no proxy. Thread-safe.
+ * the syncs and the proxied traffic of all targets, and no worker's write reaches them any more.
+ * SIGSTOP follows for the connections that have no proxy. Thread-safe.
  */
 public final class PowerCuts {
   /**

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,9 @@ public final class ProxyBackend implements NetworkBackend {
   private final List<LinkProxy> proxies = new CopyOnWriteArrayList<>();
   private final LinkTable proxyTable = new LinkTable();
 
+  /** Treats the connections of remote workers as a local worker treats its own. */
+  private final LinkTable clientTable = new LinkTable();
+
   public ProxyBackend(AgentOptions options, EventLoop loop) {
     this.options = options;
     this.loop = loop;
@@ -56,19 +60,32 @@ public final class ProxyBackend implements NetworkBackend {
     Sites sites = new Sites(plan.settings());
     for (ProxyPlan proxy : plan.proxies()) {
       if (reservations.containsAddress(proxy.address())) {
-        proxies.add(
-            LinkProxy.start(
-                loop,
-                options.listenAddress().host(),
-                proxy,
-                plan.getProcess(proxy.to()).resolvePort(proxy.port()),
-                proxyTable,
-                plan.settings()
-                    .conditions()
-                    .linkLatency()
-                    .plus(sites.getLatency(proxy.from(), proxy.to()))));
+        proxies.add(proxy.isIngress() ? startIngress(plan, proxy) : startLink(plan, proxy, sites));
       }
     }
+  }
+
+  private LinkProxy startLink(AttemptPlan plan, ProxyPlan proxy, Sites sites) throws IOException {
+    return LinkProxy.start(
+        loop,
+        options.listenAddress().host(),
+        proxy,
+        plan.resolveLinkEnd(proxy.from(), proxy.to(), proxy.port()),
+        proxyTable,
+        plan.settings()
+            .conditions()
+            .linkLatency()
+            .plus(sites.getLatency(proxy.from(), proxy.to())));
+  }
+
+  private LinkProxy startIngress(AttemptPlan plan, ProxyPlan proxy) throws IOException {
+    return LinkProxy.start(
+        loop,
+        options.listenAddress().host(),
+        proxy,
+        plan.getProcess(proxy.to()).resolvePort(proxy.port()),
+        proxy.from().equals(ProxyPlan.REMOTE_CLIENTS) ? clientTable : proxyTable,
+        Duration.ZERO);
   }
 
   @Override
@@ -79,6 +96,7 @@ public final class ProxyBackend implements NetworkBackend {
   @Override
   public void setPowerCheck(Predicate<String> hasPower, Path supplyDirectory) {
     proxyTable.setPowerCheck(hasPower);
+    clientTable.setReceiverPowerCheck(hasPower);
   }
 
   @Override
@@ -89,6 +107,7 @@ public final class ProxyBackend implements NetworkBackend {
   @Override
   public void resumeTraffic(List<String> senders) {
     proxyTable.refreshLinks();
+    clientTable.refreshLinks();
   }
 
   /** Database servers reach their peers only through the proxies. */

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.ProcessDemand;
@@ -62,13 +64,24 @@ public final class AttemptPlans {
 
   /** Returns the node of each port that the processes on {@code agent} and their links need. */
   static List<String> listPortNodes(TrialSettings settings, Placement placement, Endpoint agent) {
-    return listSpecs(settings, placement.processesByAgent().getOrDefault(agent, List.of())).stream()
-        .flatMap(
-            process ->
-                Collections.nCopies(
-                    1 + process.ports().size() + process.links().size(), process.node())
-                    .stream())
+    List<ProcessDemand> demands = placement.processesByAgent().getOrDefault(agent, List.of());
+    Map<String, ProcessSpec> specs = settings.indexProcesses();
+    return Stream.concat(
+            listSpecs(settings, demands).stream()
+                .flatMap(
+                    process ->
+                        Collections.nCopies(
+                            1 + process.ports().size() + process.links().size(), process.node())
+                            .stream()),
+            listIngresses(settings, demands).stream()
+                .map(ingress -> Objects.requireNonNull(specs.get(ingress.link().target())).node()))
         .toList();
+  }
+
+  private static List<IngressProxies.Ingress> listIngresses(
+      TrialSettings settings, List<ProcessDemand> demands) {
+    return IngressProxies.listProxies(
+        settings, demands.stream().map(ProcessDemand::getName).collect(Collectors.toSet()));
   }
 
   static AttemptPlan createPlan(
@@ -87,6 +100,11 @@ public final class AttemptPlans {
                   proxies.add(
                       new ProxyPlan(process.name(), link.target(), link.port(), addresses.next()));
                 }
+              }
+              for (IngressProxies.Ingress ingress : listIngresses(info.settings(), demands)) {
+                Link link = ingress.link();
+                proxies.add(
+                    new ProxyPlan(ingress.from(), link.target(), link.port(), addresses.next()));
               }
             });
     processes.sort(Comparator.comparing(ProcessPlan::role).thenComparingInt(ProcessPlan::number));

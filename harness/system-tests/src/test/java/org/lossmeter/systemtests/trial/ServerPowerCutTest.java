@@ -4,13 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.process.Commands;
 import org.lossmeter.storage.PowerSupply;
@@ -173,37 +166,52 @@ class ServerPowerCutTest {
     }
   }
 
-  /** Like a worker on another machine, the test's client has no proxy and reads no flag. */
+  /** As above, with a worker on another agent than the primary, which cannot read its flag. */
   @Test
   void remoteClientGetsNoReplyAfterTheFlag(@TempDir Path directory) throws Exception {
-    try (RunningTrial trial =
-        new RunningTrial(
-            directory, "fault.type=power-cut", "fault.at=2m", "load.duration=3m", "load.rate=50")) {
-      JsonNode primary = awaitPrimary(trial);
-      URI address = URI.create("tcp://" + primary.get("address").asText());
-      try (Socket client = new Socket(address.getHost(), address.getPort())) {
-        client.setSoTimeout(20_000);
-        BufferedReader replies =
-            new BufferedReader(
-                new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII));
-        assertThat(sendPing(client, replies)).isNotEmpty();
-
-        clearFlag(primary);
-
-        String reply = sendPing(client, replies);
-        KnownIssue.expectFailure(
-            "remote-worker-after-cut", "Expecting empty", () -> assertThat(reply).isEmpty());
-      }
-    }
-  }
-
-  /** Returns the reply, or an empty string after the socket's timeout. */
-  private static String sendPing(Socket client, BufferedReader replies) throws IOException {
-    client.getOutputStream().write("*1\r\n$4\r\nPING\r\n".getBytes(StandardCharsets.US_ASCII));
+    Credentials.generate(directory.resolve("credentials"));
+    List<LossmeterProcess> agents = new ArrayList<>();
     try {
-      return replies.readLine();
-    } catch (SocketTimeoutException noReply) {
-      return "";
+      List<String> hosts = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        agents.add(
+            new LossmeterProcess(
+                directory,
+                "agent",
+                "--data-directory=agent-" + index,
+                "--listen=127.0.0.1:0",
+                "--cores=4",
+                "--credentials=credentials"));
+      }
+      for (LossmeterProcess agent : agents) {
+        agent.waitUntil(() -> agent.readStdout().endsWith(".\n"));
+        hosts.add(agent.readStdout().strip().replaceFirst(".* on (.*)\\.", "\"$1\""));
+      }
+      Files.writeString(directory.resolve("inventory.yaml"), "hosts: " + hosts);
+      try (RunningTrial trial =
+          new RunningTrial(
+              directory,
+              "--inventory=inventory.yaml",
+              "--credentials=credentials",
+              "placement=spread",
+              "replication.mode=async",
+              "fault.type=power-cut",
+              "failover.detection_timeout=6s",
+              "load.rate=200")) {
+        JsonNode primary = awaitPrimary(trial);
+        clearFlag(primary);
+        assertThat(trial.readJson("processes.json").get("processes"))
+            .anyMatch(
+                process ->
+                    process.get("role").asText().equals("worker")
+                        && !process.get("agent").equals(primary.get("agent")));
+
+        trial.process.waitUntil(() -> Files.exists(trial.outputDirectory.resolve("result.json")));
+        assertThat(trial.readJson("result.json").requiredAt("/counts/lost").asLong())
+            .isLessThan(200);
+      }
+    } finally {
+      agents.forEach(LossmeterProcess::close);
     }
   }
 

@@ -1,0 +1,66 @@
+package org.lossmeter.coordinator.attempt;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.ProxyPlan;
+import org.lossmeter.settings.ReplicationMode;
+import org.lossmeter.settings.Role;
+import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.Link;
+import org.lossmeter.settings.topology.ProcessSpec;
+
+/**
+ * Decides which {@link ProxyPlan#isIngress ingress proxies} a machine needs. Only a power cut's own
+ * machine can read its flag, and its target runs on until SIGSTOP. In between, a remote client
+ * would add to the loss, and a remote replica would reduce it.
+ */
+final class IngressProxies {
+  /** The ends of a {@link ProxyPlan}. */
+  record Ingress(String from, Link link) {}
+
+  private IngressProxies() {}
+
+  /** Returns those of the machine that runs the processes with {@code localNames}. */
+  static List<Ingress> listProxies(TrialSettings settings, Set<String> localNames) {
+    if (settings.conditions().usesNamespaces()
+        || !hasAction(settings, Action.POWER_CUT)
+        || !mayAcknowledgeAlone(settings)) {
+      return List.of();
+    }
+    List<ProcessSpec> processes = settings.listProcesses();
+    List<String> localNodes =
+        processes.stream()
+            .filter(process -> process.role() == Role.DATABASE)
+            .map(ProcessSpec::name)
+            .filter(localNames::contains)
+            .toList();
+    Set<Ingress> proxies = new LinkedHashSet<>();
+    for (ProcessSpec process : processes) {
+      if (localNames.contains(process.name())) {
+        continue;
+      }
+      if (process.role() == Role.WORKER) {
+        localNodes.forEach(
+            node -> proxies.add(new Ingress(ProxyPlan.REMOTE_CLIENTS, new Link(node))));
+      }
+      process.links().stream()
+          .filter(link -> localNodes.contains(link.target()))
+          .forEach(link -> proxies.add(new Ingress(ProxyPlan.REMOTE_PEERS, link)));
+    }
+    return new ArrayList<>(proxies);
+  }
+
+  /** A write that waits for a replica is as safe after the flag as before it. */
+  private static boolean mayAcknowledgeAlone(TrialSettings settings) {
+    return settings.replication().mode() == ReplicationMode.ASYNC
+        || settings.replication().fallbackTimeout() != null
+        || hasAction(settings, Action.CHANGE_SETTING);
+  }
+
+  private static boolean hasAction(TrialSettings settings, Action action) {
+    return settings.fault().steps().stream().anyMatch(step -> step.action() == action);
+  }
+}

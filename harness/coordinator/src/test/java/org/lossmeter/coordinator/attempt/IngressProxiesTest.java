@@ -1,0 +1,44 @@
+package org.lossmeter.coordinator.attempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
+
+class IngressProxiesTest {
+  private static final String TOOL = " failover-manager";
+
+  @ParameterizedTest
+  @CsvSource({
+    "power-cut, replication.mode=async, database-1, remote clients|remote peers",
+    "power-cut, replication.fallback_timeout=1s, database-1, remote clients|remote peers",
+    "power-cut, replication.mode=async, database-1 worker-1 worker-2, remote peers",
+    "power-cut, replication.mode=async, database-1 database-2 database-3"
+        + TOOL
+        + ", remote clients",
+    "power-cut, replication.mode=async, database-1 database-2 database-3 worker-1 worker-2"
+        + TOOL
+        + ", ''",
+    "power-cut, replication.mode=async, worker-1, ''",
+    "power-cut, replication.fallback_timeout=never, database-1, ''",
+    "kill-9, replication.mode=async, database-1, ''"
+  })
+  void onlyRemoteConnectionsThatCanChangeACutsLossGetAProxy(
+      String fault, String replication, String localNames, String expectedSenders) {
+    TrialSettings settings =
+        SettingsLoader.load(null, List.of("fault.type=" + fault, replication, "load.workers=2"), 2);
+
+    List<String> senders =
+        IngressProxies.listProxies(settings, Set.of(localNames.split(" ", -1))).stream()
+            .map(IngressProxies.Ingress::from)
+            .distinct()
+            .sorted()
+            .toList();
+
+    assertThat(String.join("|", senders)).isEqualTo(expectedSenders);
+  }
+}
