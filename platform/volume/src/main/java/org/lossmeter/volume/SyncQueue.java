@@ -124,6 +124,7 @@ final class SyncQueue {
     }
     if (faults.isFailing() && !sync.caller.isAgent()) {
       faults.recordRefusal();
+      cache.failSync(sync.file, sync.sequence);
       mount.sendStatus(sync.requestId, Errno.EIO);
     } else {
       cache.completeSync(sync.file, sync.sequence);

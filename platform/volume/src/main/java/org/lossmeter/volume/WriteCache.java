@@ -58,6 +58,7 @@ final class WriteCache {
   /** The writes with O_DIRECT, which have reached the device's cache, by sequence number. */
   private final NavigableMap<Long, UndoRecord> directRecords = new TreeMap<>();
 
+  private final UnwrittenPages unwrittenPages = new UnwrittenPages();
   private long lastSequence;
   private long undoBytes;
 
@@ -85,6 +86,9 @@ final class WriteCache {
     } else if (size < file.size) {
       markDurable(file, lastSequence);
     }
+    if (size < file.size) {
+      unwrittenPages.truncateFile(file, size);
+    }
     contents.setSize(file, size);
   }
 
@@ -106,6 +110,59 @@ final class WriteCache {
     flushDevice(sequence);
   }
 
+  /**
+   * Fails a sync of {@code file} that began at {@code sequence}. Its buffered writes stay readable,
+   * and a later sync makes only the file's size durable.
+   */
+  void failSync(Inode file, long sequence) throws IOException {
+    List<UndoRecord> records =
+        recordsByFile.getOrDefault(file, new ArrayDeque<>()).stream().toList();
+    NavigableMap<Long, byte[]> diskPages = new TreeMap<>();
+    for (UndoRecord record : records) {
+      if (record.sequence() <= sequence
+          && record.length() > 0
+          && !directRecords.containsKey(record.sequence())) {
+        long lastIndex = (record.offset() + record.length() - 1) / UnwrittenPages.PAGE_BYTES;
+        for (long index = record.offset() / UnwrittenPages.PAGE_BYTES;
+            index <= lastIndex && diskPages.size() < UnwrittenPages.MAX_PAGE_COUNT;
+            index++) {
+          if (!diskPages.containsKey(index)) {
+            byte[] page = new byte[UnwrittenPages.PAGE_BYTES];
+            contents.readBytes(file, index * UnwrittenPages.PAGE_BYTES, ByteBuffer.wrap(page));
+            diskPages.put(index, page);
+          }
+        }
+      }
+    }
+    for (int index = records.size() - 1; index >= 0; index--) {
+      undoInPages(records.get(index), diskPages);
+    }
+    diskPages.forEach((index, page) -> unwrittenPages.addPage(file, index, page, sequence));
+  }
+
+  /** Bytes beyond the file's former end become zeros. */
+  private static void undoInPages(UndoRecord record, NavigableMap<Long, byte[]> pagesByIndex) {
+    byte[] oldBytes = record.oldBytes().array();
+    long endOffset = record.offset() + Math.max(record.length(), oldBytes.length);
+    pagesByIndex
+        .subMap(
+            record.offset() / UnwrittenPages.PAGE_BYTES,
+            true,
+            endOffset / UnwrittenPages.PAGE_BYTES,
+            true)
+        .forEach(
+            (index, page) -> {
+              long pageOffset = index * UnwrittenPages.PAGE_BYTES;
+              for (long offset = Math.max(pageOffset, record.offset());
+                  offset < Math.min(pageOffset + page.length, endOffset);
+                  offset++) {
+                int oldIndex = (int) (offset - record.offset());
+                page[(int) (offset - pageOffset)] =
+                    oldIndex < oldBytes.length ? oldBytes[oldIndex] : 0;
+              }
+            });
+  }
+
   private void flushDevice(long sequence) {
     for (UndoRecord record : List.copyOf(directRecords.headMap(sequence, true).values())) {
       markDurable(record.file(), record.sequence());
@@ -119,6 +176,7 @@ final class WriteCache {
       UndoRecord record = records.remove();
       recordsBySequence.remove(record.sequence());
       directRecords.remove(record.sequence());
+      unwrittenPages.markWritten(file, record.offset(), record.length(), record.sequence());
       undoBytes -= record.oldBytes().capacity() + RECORD_OVERHEAD_BYTES;
       if (records.isEmpty()) {
         recordsByFile.remove(file);
@@ -143,6 +201,7 @@ final class WriteCache {
     recordsBySequence.clear();
     recordsByFile.clear();
     directRecords.clear();
+    unwrittenPages.clear();
     undoBytes = 0;
   }
 
@@ -179,6 +238,7 @@ final class WriteCache {
         discardedBytes += undoChange(record, (int) (keptEndOffset - record.offset()));
       }
     }
+    unwrittenPages.revertPages(contents);
     markAllDurable();
     return new DiscardedWrites(discardedBytes, tornCount);
   }

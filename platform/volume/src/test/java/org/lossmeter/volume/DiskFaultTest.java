@@ -106,6 +106,30 @@ class DiskFaultTest extends VolumeFixture {
     assertThat(runScript("cat log")).isEmpty();
   }
 
+  /** The failed writes are in the pages 0 to 2, of which only page 1 changes again. */
+  @Test
+  void repeatedSyncSkipsThePagesOfAFailedOne() throws IOException {
+    String write = "printf %s | dd of=log bs=1 seek=%s conv=notrunc status=none;";
+    String read = "tr -d '\\0' <log";
+    runScript(write.formatted("old", 0) + write.formatted("old", 4096) + "sync log");
+    faults.setFailing(true);
+    assertThatThrownBy(
+            () ->
+                runScript(
+                    write.formatted("a", 1)
+                        + write.formatted("b", 4097)
+                        + write.formatted("c", 8192)
+                        + "sync log"))
+        .hasMessageContaining("Input/output error");
+    faults.setFailing(false);
+
+    runScript(write.formatted("d", 4099) + "sync log");
+
+    assertThat(runScript(read)).isEqualTo("oadobddc");
+    cutPower();
+    assertThat(runScript(read)).isEqualTo("oldobdd");
+  }
+
   @Test
   void faultsSpareTheAgentsOwnFiles() throws IOException {
     faults.setStalled(true);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.storage.DiscardedWrites;
 
 class PowerCutTest extends VolumeFixture {
@@ -202,6 +203,18 @@ class PowerCutTest extends VolumeFixture {
 
     supply.setPower(List.of(1), true);
     assertThat(runScript("tr -cd a <log | wc -c; tail -c 3 log")).isEqualTo((8 << 20) + "\nend");
+  }
+
+  /** ext4 commits a deletion at the next sync of any file, or after 5 s. */
+  @Test
+  void deletionWithoutASyncIsUndone() throws IOException {
+    runScript("printf old >table; sync table .; rm table");
+
+    cutPower();
+
+    String names = runScript("ls");
+    KnownIssue.expectFailure(
+        "directory-fsync-not-modelled", "table", () -> assertThat(names).isEqualTo("table"));
   }
 
   @Test
