@@ -18,7 +18,7 @@ final class UnwrittenPages {
   static final int MAX_PAGE_COUNT = 4096;
 
   /** {@code sequence} is that of the last change before the failure. */
-  private record Page(byte[] diskContent, long sequence) {}
+  private record Page(ByteBuffer diskContent, long sequence) {}
 
   private final Map<Inode, NavigableMap<Long, Page>> pagesByFile = new HashMap<>();
 
@@ -28,7 +28,7 @@ final class UnwrittenPages {
     if (pages.size() < MAX_PAGE_COUNT || pages.containsKey(index)) {
       pages.merge(
           index,
-          new Page(diskContent, sequence),
+          new Page(ByteBuffer.wrap(diskContent), sequence),
           (earlier, later) -> new Page(earlier.diskContent(), sequence));
     }
   }
@@ -60,8 +60,7 @@ final class UnwrittenPages {
       for (Map.Entry<Long, Page> page : entry.getValue().entrySet()) {
         long offset = page.getKey() * PAGE_BYTES;
         int length = (int) Math.max(0, Math.min(PAGE_BYTES, file.size - offset));
-        contents.writeBytes(
-            file, offset, ByteBuffer.wrap(page.getValue().diskContent(), 0, length));
+        contents.writeBytes(file, offset, page.getValue().diskContent().slice(0, length));
       }
     }
   }

@@ -37,7 +37,7 @@ class IngressProxyTest {
   private final EventLoopGroup loops = EventLoops.createGroup(1, "test");
   private final ProxyBackend primaryMachine = createBackend();
   private final ProxyBackend otherMachine = createBackend();
-  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getByName(HOST));
+  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final AttemptPlan plan;
   private volatile boolean powered = true;
 

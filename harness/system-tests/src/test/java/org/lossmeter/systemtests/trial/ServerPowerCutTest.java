@@ -197,6 +197,8 @@ class ServerPowerCutTest {
               "replication.mode=async",
               "fault.type=power-cut",
               "failover.detection_timeout=6s",
+              "fault.at=8s",
+              "load.duration=10s",
               "load.rate=200")) {
         JsonNode primary = awaitPrimary(trial);
         clearFlag(primary);
@@ -207,8 +209,11 @@ class ServerPowerCutTest {
                         && !process.get("agent").equals(primary.get("agent")));
 
         trial.process.waitUntil(() -> Files.exists(trial.outputDirectory.resolve("result.json")));
-        assertThat(trial.readJson("result.json").requiredAt("/counts/lost").asLong())
-            .isLessThan(200);
+        JsonNode result = trial.readJson("result.json");
+        assertThat(result.requiredAt("/counts/lost").asLong()).isLessThan(200);
+        // Remote replicas could keep the loss small, although a worker still gets replies.
+        assertThat(result.required("reason_details").toString())
+            .contains("no write was seen to reach database-1");
       }
     } finally {
       agents.forEach(LossmeterProcess::close);
