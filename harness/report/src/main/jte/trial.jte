@@ -29,7 +29,7 @@
   @template.block(block = view.summarizeSetup())
   <p>${view.describeRounds()} ${view.describeTimings()}</p>
   @if(view.belongsToChain() && result.trial().labels().containsKey("profile"))
-    <p>This attempt ran only a part of its trial's rounds. <a href="../../report.html#${CampaignView.CONTINUATIONS}">The campaign's report links the attempts that ran the others.</a></p>
+    <p>This attempt ran only a part of its trial's rounds. <a href="../../report.html#${CampaignView.CONTINUATIONS}">The campaign's report links any attempts that ran the others.</a></p>
   @endif
 </section>
 <section id="causes">

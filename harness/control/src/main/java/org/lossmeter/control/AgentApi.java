@@ -48,7 +48,10 @@ public interface AgentApi {
   /** Returns {@link org.lossmeter.settings.Application#hashCommand} of {@code load.application}. */
   CompletableFuture<List<String>> hashApplicationCommand(TrialSettings settings);
 
-  /** Returns why this machine cannot apply the disk faults of {@code settings}; empty if it can. */
+  /**
+   * Returns why this machine cannot apply the disk faults or create the network namespaces of
+   * {@code settings}; empty if it can.
+   */
   CompletableFuture<String> findDiskFaultRefusal(TrialSettings settings);
 
   /**

@@ -185,6 +185,7 @@ public final class AgentService implements AgentApi {
         () -> {
           try {
             Adapters.checkDiskFaults(settings);
+            NamespaceBackend.checkMachine(settings);
             return "";
           } catch (UsageException e) {
             return String.valueOf(e.getMessage());
