@@ -11,4 +11,4 @@ and the `cleanup_hook` have ended. It overwrites them in place, because a pipe w
 
 **Cost.** A running attempt's files on the agent still hold the password. An encoded or otherwise changed password is not recognized.
 
-**Test.** `ClusterOwnerTest.passwordIsInNoExportedLogAndNoFileOfAStoppedAttempt`.
+**Test.** `ClusterOwnerTest.passwordIsInNoExportedLogAndNoFileOfAStoppedAttempt` and `FailoverToolTest.promotesNoNodeForAToolThatOnlyPrintsItsPassword`.

@@ -52,9 +52,14 @@ class FailoverToolTest {
   }
 
   @Test
-  void promotesNoNodeForAToolThatDoesNothing() throws IOException {
-    try (RunningTrial trial = startOwnTool("{start: [sleep, infinity]}")) {
+  void promotesNoNodeForAToolThatOnlyPrintsItsPassword() throws IOException {
+    try (RunningTrial trial =
+        startOwnTool(
+            "{start: [sh, -c, 'echo password=$(cat \"$LOSSMETER_PASSWORD_FILE\"); exec sleep infinity']}")) {
       assertThat(trial.awaitResult(4).get("reasons").toString()).contains("no_primary");
+      assertThat(trial.outputDirectory.resolve("logs/database-2/output.log"))
+          .content()
+          .containsPattern("password=\\*+\n");
     }
   }
 
