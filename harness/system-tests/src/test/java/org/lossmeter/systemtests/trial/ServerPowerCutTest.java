@@ -166,6 +166,61 @@ class ServerPowerCutTest {
     }
   }
 
+  /** As above, with a worker on another agent than the primary, which cannot read its flag. */
+  @Test
+  void remoteClientGetsNoReplyAfterTheFlag(@TempDir Path directory) throws Exception {
+    Credentials.generate(directory.resolve("credentials"));
+    List<LossmeterProcess> agents = new ArrayList<>();
+    try {
+      List<String> hosts = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        agents.add(
+            new LossmeterProcess(
+                directory,
+                "agent",
+                "--data-directory=agent-" + index,
+                "--listen=127.0.0.1:0",
+                "--cores=4",
+                "--credentials=credentials"));
+      }
+      for (LossmeterProcess agent : agents) {
+        agent.waitUntil(() -> agent.readStdout().endsWith(".\n"));
+        hosts.add(agent.readStdout().strip().replaceFirst(".* on (.*)\\.", "\"$1\""));
+      }
+      Files.writeString(directory.resolve("inventory.yaml"), "hosts: " + hosts);
+      try (RunningTrial trial =
+          new RunningTrial(
+              directory,
+              "--inventory=inventory.yaml",
+              "--credentials=credentials",
+              "placement=spread",
+              "replication.mode=async",
+              "fault.type=power-cut",
+              // The flag also silences the primary's heartbeats, from the start of the load.
+              "failover.detection_timeout=12s",
+              "fault.at=8s",
+              "load.duration=10s",
+              "load.rate=200")) {
+        JsonNode primary = awaitPrimary(trial);
+        clearFlag(primary);
+        assertThat(trial.readJson("processes.json").get("processes"))
+            .anyMatch(
+                process ->
+                    process.get("role").asText().equals("worker")
+                        && !process.get("agent").equals(primary.get("agent")));
+
+        trial.process.waitUntil(() -> Files.exists(trial.outputDirectory.resolve("result.json")));
+        JsonNode result = trial.readJson("result.json");
+        assertThat(result.requiredAt("/counts/lost").asLong()).isLessThan(200);
+        // Remote replicas could keep the loss small, although a worker still gets replies.
+        assertThat(result.required("reason_details").toString())
+            .contains("no write was seen to reach database-1");
+      }
+    } finally {
+      agents.forEach(LossmeterProcess::close);
+    }
+  }
+
   private static JsonNode awaitPrimary(RunningTrial trial) throws Exception {
     trial.awaitLoad();
     return trial
