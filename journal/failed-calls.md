@@ -78,6 +78,8 @@ Every comparison of `counts()` with null, and of a verdict with `invalid`:
 | `ResultCheck`, `FindingTexts`, `CsvReport`, `ProgressPublisher`, `EvidenceView`, `TrialView`, `trialDetail.jte` | Right. They omit the counts of the whole attempt, which do not exist |
 | `ApplicationRules`, `TrialMetrics`, `TrialDetail` | Unchanged, and incomplete. An invalid attempt has no application counts and no figures per write, and its page shows its last round. No verdict or answer reads them |
 
+The controller's calls are listed [with its own change](repeat-instead-of-excuse.md#the-controllers-calls-whose-failure-could-become-nothing).
+
 ## Tests
 
 `FailedCollectionTest` runs the real coordinator against the real agent service, with a scripted controller. Its twin runs have the same history with and without

@@ -60,8 +60,18 @@ final class ControllerLinks {
     SimulatedProcess receiver = target.getProcess();
     channels
         .requests()
-        .execute(() -> target.serveCall(receiver, operation).whenComplete(sendReply));
+        .execute(
+            () -> {
+              if (controller.isAlive() || !isAnyMachinePartitioned()) {
+                target.serveCall(receiver, operation).whenComplete(sendReply);
+              }
+            });
     return result;
+  }
+
+  /** A moved controller takes over the paths, which must not deliver its predecessor's requests. */
+  private boolean isAnyMachinePartitioned() {
+    return environment.machines().values().stream().anyMatch(SimulatedMachine::isPartitioned);
   }
 
   /** Returns {@code operation}, which fails instead once {@code expiry} has passed. */

@@ -41,6 +41,14 @@ final class SampleChecker {
   }
 
   void checkSample() {
+    if (failures.hasOnlyLostLedgerMinority()) {
+      checkLedgerMinority();
+    } else if (scenario.isSafeExceptForMachines()
+        && failures.getMachineFailures().stream()
+            .noneMatch(failure -> failure.kind() == MachineFailure.Kind.STOPPED_PROCESS)) {
+      TrialInvariant.LOST_MACHINE_COSTS_ONLY_A_RERUN.check(
+          countRoundsAgainstProfile() == evidence.rounds().uncovered(), evidence.rounds());
+    }
     if (result.verdict() != Verdict.INVALID) {
       long lostCount = losses.stream().mapToLong(loss -> loss.writeIds().size()).sum();
       TrialInvariant.TRUE_LOSS_IS_WITHIN_BOUNDS.check(
@@ -54,14 +62,6 @@ final class SampleChecker {
     TrialInvariant.EXEMPTION_NEEDS_MACHINE_FAILURE.check(
         !evidence.stoppedByHarness() || failures.mayExemptAttempt() || !evidence.faultBegan(),
         result.reasonDetails());
-    if (failures.hasOnlyLostLedgerMinority()) {
-      checkLedgerMinority();
-    } else if (scenario.isSafeExceptForMachines()
-        && failures.getMachineFailures().stream()
-            .noneMatch(failure -> failure.kind() == MachineFailure.Kind.STOPPED_PROCESS)) {
-      TrialInvariant.LOST_MACHINE_COSTS_ONLY_A_RERUN.check(
-          countRoundsAgainstProfile() == evidence.rounds().uncovered(), evidence.rounds());
-    }
   }
 
   /** An invalid attempt's last round also counts, unless the harness stopped it. */

@@ -72,7 +72,11 @@ final class SimulatedMachine implements Host {
   }
 
   boolean isReachable() {
-    return agentProcess.isRunnable() && (partition == null || partition.awaitEnd().isDone());
+    return agentProcess.isRunnable() && !isPartitioned();
+  }
+
+  boolean isPartitioned() {
+    return partition != null && !partition.awaitEnd().isDone();
   }
 
   void updatePartition() {
