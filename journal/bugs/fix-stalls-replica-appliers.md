@@ -12,3 +12,4 @@ set the other variables, restart the replicas' I/O threads, and set the flag on 
 The same mistake was in "On every server, set appendonly yes": Redis ignores its snapshot if it restarts with that line, and is empty. That fix now starts with `CONFIG SET`.
 
 **Test.** `MysqlLossCausesTest` and `RedisFixTest`.
+The steps were also applied by hand, once. Three MariaDB servers had every row and confirmed every commit, before and after a failover. Redis kept its key with the steps, and restarted empty without them.

@@ -19,3 +19,4 @@ Both are needed: with the first alone, replication would catch up while no write
 
 **Test.** `IngressProxyTest`, `IngressProxiesTest` and `ServerPowerCutTest.remoteClientGetsNoReplyAfterTheFlag`. The last was expected to fail, and dialed the server's own port as a stand-in for a
 remote worker. No worker does that now, so it runs a real one on another agent.
+Its first version was invalid (`multiple_primaries`): the test clears the flag early, which now also silences the heartbeats, and its detection timeout expired before the step.
