@@ -24,11 +24,15 @@ SETTINGS = {
 
 @dataclass(frozen=True)
 class Finding:
-    """`tally_field` must count a round of the first attempt. The failure follows within `max_delay_seconds`."""
+    """`tally_field` must count a round of the first attempt, for one of `reasons` if there are any.
+
+    The failure of the harness follows within `max_delay_seconds`.
+    """
 
     cause: Callable[[Attempt], None]
     tally_field: str | None
     max_delay_seconds: float
+    reasons: tuple[str, ...] = ()
     settings: dict[str, Any] = field(default_factory=dict)
     fault: dict[str, Any] = field(default_factory=dict)
 
@@ -98,7 +102,9 @@ FINDINGS = {
         settings={"replication.mode": "async"},
         fault={"steps": [*STALL_REPLICAS, KILL_PRIMARY]},
     ),
-    "failed-restore": Finding(crash_restored_node, "unresolved", 1.5),
-    "missed-failover": Finding(hang_failover_manager, "unresolved", 3, fault={"requires_failover": False}),
-    "anomaly": Finding(insert_unexpected_row, "unresolved", 9),
+    "failed-restore": Finding(crash_restored_node, "unresolved", 1.5, ("restore_failed",)),
+    "missed-failover": Finding(
+        hang_failover_manager, "unresolved", 3, ("no_primary",), fault={"requires_failover": False}
+    ),
+    "anomaly": Finding(insert_unexpected_row, "unresolved", 9, ("anomaly",)),
 }
