@@ -31,6 +31,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 ## Answers and reports
 
+- [What one campaign found counts against the next](findings-across-campaigns.md)
 - [A yes that holds at its stated confidence](answer-rule.md)
 - [What a rerun may replace, and what a campaign may promise](campaign-rules.md)
 - [Which rounds a campaign counts](campaign-sample.md)
@@ -73,6 +74,8 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 ## Machines
 
+- [Repeat an operation instead of excusing its failure](repeat-instead-of-excuse.md)
+- [A failed call is not an empty result](failed-calls.md)
 - [Campaign scheduling](campaign-scheduling.md)
 - [Placement and overload](placement.md)
 - [Health per machine](machine-health.md)
@@ -86,6 +89,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 ## Real servers
 
+- [A capture lists what is harmless](capture-facts.md)
 - [The MySQL and MariaDB adapter](mysql-adapter.md)
 - [Demoting a MySQL or MariaDB primary](mysql-demotion.md)
 - [Running the user's MySQL and MariaDB files](mysql-option-files.md)
@@ -106,6 +110,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 ## The user's own stack
 
+- [Fences that hold for any client](server-side-fences.md)
 - [Started Patroni and Sentinel stacks](stacks.md)
 - [Running the user's failover tool](failover-tools.md)
 - [Other failover tools and attached clusters](external-failover.md)
