@@ -1,12 +1,15 @@
 package org.lossmeter.control;
 
 import io.netty.channel.EventLoopGroup;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Enumeration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
@@ -68,13 +71,7 @@ public final class AgentClient implements AutoCloseable {
           String name =
               ProgressTimeout.awaitResult(
                   export, () -> api.getExportProgress(attemptId), EXPORT_PROGRESS_TIMEOUT);
-          Path file = Files.createTempFile("lossmeter", ".rows");
-          try {
-            downloadFile(attemptId, FileArea.ROWS, name, file);
-            return FinalRows.readFile(file);
-          } finally {
-            Files.delete(file);
-          }
+          return FinalRows.readFrom(openFile(attemptId, FileArea.ROWS, name));
         });
   }
 
@@ -151,9 +148,12 @@ public final class AgentClient implements AutoCloseable {
     return BlockingTasks.runAsync(() -> downloadArea(attemptId, FileArea.LOGS, directory));
   }
 
-  /** Returns the writes that the agent's nodes have dropped on purpose. Blocks. */
-  public IdentitySet readPlantedWrites(String attemptId) throws IOException {
-    Path directory = Files.createTempDirectory("lossmeter");
+  /**
+   * Returns the writes that the agent's nodes have dropped on purpose. Blocks, and keeps temporary
+   * files in {@code parentDirectory}.
+   */
+  public IdentitySet readPlantedWrites(String attemptId, Path parentDirectory) throws IOException {
+    Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "logs");
     try {
       downloadArea(attemptId, FileArea.LOGS, directory);
       return PlantedLog.readPlanted(directory);
@@ -178,14 +178,31 @@ public final class AgentClient implements AutoCloseable {
       throws IOException {
     PathUtils.createParentDirectories(file);
     try (OutputStream output = Files.newOutputStream(file)) {
-      long offset = 0;
-      byte[] chunk;
-      do {
-        chunk = awaitReply(transferClient.getProxy().readChunk(attemptId, area, name, offset));
-        output.write(chunk);
-        offset += chunk.length;
-      } while (chunk.length == FileTransfer.CHUNK_BYTES);
+      openFile(attemptId, area, name).transferTo(output);
     }
+  }
+
+  /** The stream holds one chunk at a time, and need not be closed. */
+  private InputStream openFile(String attemptId, FileArea area, String name) {
+    return new SequenceInputStream(
+        new Enumeration<InputStream>() {
+          private long offset;
+          private boolean ended;
+
+          @Override
+          public boolean hasMoreElements() {
+            return !ended;
+          }
+
+          @Override
+          public InputStream nextElement() {
+            byte[] chunk =
+                awaitReply(transferClient.getProxy().readChunk(attemptId, area, name, offset));
+            offset += chunk.length;
+            ended = chunk.length < FileTransfer.CHUNK_BYTES;
+            return new ByteArrayInputStream(chunk);
+          }
+        });
   }
 
   private static <T> T awaitReply(CompletableFuture<T> reply) {

@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,16 +119,15 @@ public record FinalRows(
     }
   }
 
-  static FinalRows readFile(Path file) throws IOException {
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      return new FinalRows(
-          RowScan.readFrom(input),
-          RowScan.readFrom(input),
-          input.readBoolean(),
-          LogCoverage.valueOf(input.readUTF()),
-          input.readLong(),
-          List.of(Json.fromBytes(input.readAllBytes(), AccountBalance[].class)));
-    }
+  /** Decodes what {@link #writeFile} wrote, and leaves {@code stream} open. */
+  static FinalRows readFrom(InputStream stream) throws IOException {
+    DataInputStream input = new DataInputStream(new BufferedInputStream(stream));
+    return new FinalRows(
+        RowScan.readFrom(input),
+        RowScan.readFrom(input),
+        input.readBoolean(),
+        LogCoverage.valueOf(input.readUTF()),
+        input.readLong(),
+        List.of(Json.fromBytes(input.readAllBytes(), AccountBalance[].class)));
   }
 }

@@ -74,7 +74,11 @@ public final class ProcessPorts {
             thread.confineReplies(
                 AgentPort.class,
                 new RemoteAgent(
-                    agents.apply(agent), plan.attemptId(), plan.controllerGeneration(), encoder)),
+                    agents.apply(agent),
+                    plan.attemptId(),
+                    plan.controllerGeneration(),
+                    encoder,
+                    Path.of(configuration.dataDirectory()))),
         worker ->
             thread.confineReplies(
                 WorkerApi.class,

@@ -29,9 +29,15 @@ final class RemoteAgent implements AgentPort {
   private final String attemptId;
   private final int controllerGeneration;
   private final SegmentEncoder encoder;
+  private final Path dataDirectory;
 
   RemoteAgent(
-      AgentClient client, String attemptId, int controllerGeneration, SegmentEncoder encoder) {
+      AgentClient client,
+      String attemptId,
+      int controllerGeneration,
+      SegmentEncoder encoder,
+      Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
     this.controllerGeneration = controllerGeneration;
     this.client = client;
     this.agent = client.getApi();
@@ -101,7 +107,8 @@ final class RemoteAgent implements AgentPort {
   public CompletableFuture<HistorySegment> fetchSegment(SegmentId id) {
     return BlockingTasks.callAsync(
         () -> {
-          Path file = Files.createTempFile("lossmeter", ".zip");
+          Path file =
+              Files.createTempFile(Files.createDirectories(dataDirectory), "segment", ".zip");
           try {
             client.fetchSegment(attemptId, id, file).join();
             return new HistorySegment(id, RecordingArchive.read(file));

@@ -232,7 +232,10 @@ final class StoredRecording implements RecordingPort {
     if (plan.settings().database().calibrationLoss() > 0) {
       for (Endpoint agent :
           plan.getProcesses(Role.DATABASE).stream().map(ProcessPlan::agent).distinct().toList()) {
-        planted.addRanges(agents.apply(agent).readPlantedWrites(plan.attemptId()));
+        planted.addRanges(
+            agents
+                .apply(agent)
+                .readPlantedWrites(plan.attemptId(), stagingDirectory.resolveSibling("downloads")));
       }
     }
     return planted;
