@@ -9,6 +9,8 @@
 **Fix.** Each database type words its own fix, for the card and the "Settings" line alike. MySQL and MariaDB have steps: clear the flag on replicas and have the failover tool move it,
 set the other variables, restart the replicas' I/O threads, and set the flag on the primary last. In any other order, the primary's commits or the appliers wait for good.
 
+A second tester (a model) found that a fix of `wait_no_replica` alone lacked the first step. Every variable of the source's side now has it, as do the binary log and `log_replica_updates`.
+
 The same mistake was in "On every server, set appendonly yes": Redis ignores its snapshot if it restarts with that line, and is empty. That fix now starts with `CONFIG SET`.
 
 **Test.** `MysqlLossCausesTest` and `RedisFixTest`.

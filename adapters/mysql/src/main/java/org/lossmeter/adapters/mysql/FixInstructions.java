@@ -26,10 +26,7 @@ final class FixInstructions {
 
     StringJoiner sentences = new StringJoiner(" ");
     sourceFlag
-        .or(
-            () ->
-                findName(valuesByName, ServerVariables.TIMEOUT)
-                    .map(name -> name.replaceFirst("(?i)timeout$", "enabled")))
+        .or(() -> findAffectedFlag(valuesByName))
         .ifPresent(
             name ->
                 sentences.add(
@@ -50,6 +47,23 @@ final class FixInstructions {
             sentences.add(
                 "Last, on the primary only, set %s=%s.".formatted(name, valuesByName.get(name))));
     return sentences.toString();
+  }
+
+  /**
+   * Names the source flag if the fix can make a replica that has it wait: by any variable of the
+   * source's side, or by letting its applier write a binary log.
+   */
+  private static Optional<String> findAffectedFlag(Map<String, String> valuesByName) {
+    return valuesByName.keySet().stream()
+        .filter(
+            name -> OptionPolicy.INSTANCE.resolveAlias(name).startsWith("rpl_semi_sync_source_"))
+        .findFirst()
+        .map(name -> name.replaceFirst("(?i)((source|master)[_-]).*", "$1enabled"))
+        .or(
+            () ->
+                findName(valuesByName, ServerVariables.LOG_UPDATES)
+                    .or(() -> findName(valuesByName, "log_bin"))
+                    .map(name -> "the semi-sync source flag"));
   }
 
   /** Returns the key that sets {@code variableName}, in any spelling. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.cause.LossMechanism;
 
@@ -55,5 +56,19 @@ class MysqlLossCausesTest {
             "On every server, set rpl_semi_sync_master_timeout=9.");
     assertThat(new MariadbAdapter().describeFix(Map.of("sync_binlog", "1")))
         .isEqualTo("On every server, set sync_binlog=1.");
+  }
+
+  /** Each makes an applier wait that the source flag had not affected before. */
+  @ParameterizedTest
+  @CsvSource({
+    "rpl_semi_sync_source_wait_no_replica, rpl_semi_sync_source_enabled",
+    "rpl_semi_sync_master_wait_no_slave, rpl_semi_sync_master_enabled",
+    "log_slave_updates, the semi-sync source flag",
+    "log_bin, the semi-sync source flag"
+  })
+  void fixClearsTheSourceFlagOfReplicasBeforeTheirAppliersCanWait(
+      String name, String expectedFlag) {
+    assertThat(new MysqlAdapter().describeFix(Map.of(name, "ON")))
+        .startsWith("First make sure that " + expectedFlag + " is OFF on every replica");
   }
 }
