@@ -9,7 +9,8 @@ import org.lossmeter.result.Reasons;
 
 /**
  * Finds a round whose {@code failover.deadline} passed without a single primary. If the round is
- * read after all and no machine has failed, its failover was only late, and it has no such event.
+ * read after all and the harness was undisturbed, its failover was only late, and it has no such
+ * event.
  */
 final class MissedFailoverRule {
   private MissedFailoverRule() {}

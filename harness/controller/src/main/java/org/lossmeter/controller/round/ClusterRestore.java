@@ -99,6 +99,8 @@ final class ClusterRestore {
     return runRestoreHook()
         .thenCompose(unused -> retryRestore(null))
         .exceptionallyCompose(this::saveAndFail)
+        // The wait for a stalled ledger must not count towards the timeout of the restore.
+        .thenCompose(unused -> restoreLog.awaitDecisions())
         .thenCompose(unused -> context.workers().observeLoad())
         .thenCombine(startCounters, (end, start) -> repeated || hasInterruptedLoad(start, end))
         .thenCompose(
@@ -264,9 +266,9 @@ final class ClusterRestore {
               boolean damaged =
                   restoreLog.listObservations(roundNumber).stream()
                       .anyMatch(observation -> observation.kind().isDamage());
-              CompletableFuture<?> published =
-                  damaged ? segments.publishOpenRound() : Futures.createCompleted();
-              return CompletableFuture.allOf(published, restoreLog.awaitDecisions());
+              return damaged
+                  ? CompletableFuture.allOf(segments.publishOpenRound())
+                  : Futures.createCompleted();
             });
   }
 
@@ -278,6 +280,7 @@ final class ClusterRestore {
         context.plan().getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
     return Futures.awaitAll(context.agents().getHosts(nodes).stream().map(this::saveObservations))
         .exceptionally(unreachable -> null)
+        .thenCompose(unused -> restoreLog.awaitDecisions())
         .thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }
 

@@ -24,6 +24,10 @@ final class FailoverDeadlines {
   private final Runnable expiryListener;
   private final LogSequence<Expiry> expiryLog;
   private final List<Expiry> expiries;
+  private final LogSequence<Expiry> lateFailoverLog;
+
+  /** The expiries after which a single primary appeared before any disturbance of the harness. */
+  private final List<Expiry> lateFailovers;
 
   /** The round whose effects have ended and that has no read yet. */
   private RoundObservation unread = RoundObservation.NONE;
@@ -44,6 +48,8 @@ final class FailoverDeadlines {
     this.expiryListener = expiryListener;
     this.expiryLog = new LogSequence<>(context.log(), "expired-deadlines/", Expiry.class);
     this.expiries = new ArrayList<>(expiryLog.recoverValues());
+    this.lateFailoverLog = new LogSequence<>(context.log(), "late-failovers/", Expiry.class);
+    this.lateFailovers = new ArrayList<>(lateFailoverLog.recoverValues());
   }
 
   /** Starts the deadline of round {@code number} at the end of its effects. */
@@ -65,13 +71,18 @@ final class FailoverDeadlines {
   }
 
   /**
-   * A round that is read by {@code endMillis} had only a late failover, unless a machine failed in
-   * between, which may have restarted a hung failover tool.
+   * Returns the expiries of the finished {@code round} that still count. A failover that followed a
+   * silence or a failure of the harness may owe its time, or the restart of a hung tool, to that. A
+   * failed final read counts by itself, unless a machine has failed.
    */
-  List<Event> listLastingEvents(int number, long endMillis) {
+  List<Event> listLastingEvents(int number, RoundObservation round) {
     return expiries.stream()
         .filter(expiry -> expiry.round == number)
-        .filter(expiry -> context.machines().hasFailedBetween(expiry.millis, endMillis))
+        .filter(
+            expiry ->
+                round.read() == null
+                    ? context.machines().hasFailedBetween(expiry.millis, Long.MAX_VALUE)
+                    : !lateFailovers.contains(expiry))
         .map(Expiry::toEvent)
         .toList();
   }
@@ -119,8 +130,24 @@ final class FailoverDeadlines {
     expiries.add(expiry);
     expiryListener.run();
     context.timers().superviseTask(expiryLog.appendValue(expiry));
+    context.timers().superviseTask(awaitLateFailover(expiry));
     // A replacement controller dates a machine's failure from the last checkpoint.
     context.timers().superviseTask(context.processMonitor().saveCheckpoint(dueMillis));
+  }
+
+  private CompletableFuture<?> awaitLateFailover(Expiry expiry) {
+    return context
+        .timers()
+        .waitUntil(() -> context.monitor().listPrimaries().size() == 1)
+        .thenCompose(unused -> context.machines().checkAvailability(expiry.millis))
+        .thenAccept(
+            availability -> {
+              if (availability == MachineMonitor.Availability.ANSWERED
+                  && context.monitor().getLastGapEndMillis() <= expiry.millis) {
+                lateFailovers.add(expiry);
+                context.timers().superviseTask(lateFailoverLog.appendValue(expiry));
+              }
+            });
   }
 
   private boolean hasMissedFailover(RoundObservation round, long dueMillis) {

@@ -140,8 +140,7 @@ public final class RoundSequence {
   /** Returns the missed deadlines that no read of {@code rounds} has shown to be only late. */
   public List<Event> listDeadlineEvents(List<RoundObservation> rounds) {
     return IntStream.rangeClosed(1, rounds.size())
-        .mapToObj(
-            number -> deadlines.listLastingEvents(number, rounds.get(number - 1).findEndMillis()))
+        .mapToObj(number -> deadlines.listLastingEvents(number, rounds.get(number - 1)))
         .flatMap(List::stream)
         .toList();
   }
@@ -193,7 +192,7 @@ public final class RoundSequence {
         report.withRestore(restoreLog.listObservations(number - 1)),
         number == 1 ? null : finishedRounds.get(number - 2).getLastRead(),
         finished
-            ? deadlines.listLastingEvents(number, report.observation().findEndMillis())
+            ? deadlines.listLastingEvents(number, report.observation())
             : deadlines.listEvents(number),
         finished ? null : publishedEnd);
   }

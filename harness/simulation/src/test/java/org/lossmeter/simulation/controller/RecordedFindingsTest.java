@@ -213,13 +213,19 @@ class RecordedFindingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void failoverAfterTheDeadlineIsOnlyLateUnlessAMachineRestartedTheTool(boolean restarted) {
+  @ValueSource(strings = {"none", "restart", "silence", "pause"})
+  void failoverAfterTheDeadlineIsOnlyLateWithoutADisturbanceInBetween(String disturbance) {
     FakeTrial late = FakeTrial.ofRounds(1);
+    late.runAt(41_000, () -> late.agent.reachable = !disturbance.equals("silence"));
+    late.runAt(43_500, () -> late.agent.reachable = true);
+    if (disturbance.equals("pause")) {
+      late.runAt(41_000, () -> late.stopController(43_500));
+    }
     late.runAt(
         46_000,
         () -> {
-          late.agent.machineFault = restarted ? UnplannedFault.Kind.AGENT_RESTARTED : null;
+          late.agent.machineFault =
+              disturbance.equals("restart") ? UnplannedFault.Kind.AGENT_RESTARTED : null;
           late.cluster.electPrimary("database-2", 2);
         });
 
@@ -228,7 +234,7 @@ class RecordedFindingsTest {
             late.stagedEvents.stream()
                 .map(Event::kind)
                 .anyMatch(EventKinds.DEADLINE_EXPIRED::equals))
-        .isEqualTo(restarted);
+        .isEqualTo(!disturbance.equals("none"));
   }
 
   @Test

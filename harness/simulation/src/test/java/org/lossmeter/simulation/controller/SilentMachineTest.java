@@ -8,7 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.RoundsFailure;
+import org.lossmeter.simulation.kernel.Simulator;
 
 /** An operation whose machine is silent waits for that machine or its loss, and is repeated. */
 class SilentMachineTest {
@@ -79,6 +81,23 @@ class SilentMachineTest {
     assertThat(delayed.runToRecording().observations().rounds()).hasSize(2);
     assertThat(delayed.agent.segments.selectUnsealed().listFindingsOfEachPrefix())
         .allMatch(round -> round.finished());
+  }
+
+  @Test
+  void stalledLedgerFailsNoRestore() {
+    trial.agent.restoreListener =
+        () -> {
+          trial.agent.restoreListener = () -> {};
+          trial.agent.restoreObservations.add(
+              new RestoreObservation(
+                  1, "database-1", RestoreObservation.Kind.ROWS_CORRECTED, 1, ""));
+          trial.ledger.getProcess().pause(135_000 * Simulator.MILLISECOND);
+        };
+
+    Observations observed = trial.runToRecording().observations();
+
+    assertThat(observed.roundsFailure()).isNull();
+    assertThat(observed.getRound(1).restore()).hasSize(1);
   }
 
   @Test
