@@ -151,8 +151,9 @@ public final class AttemptAgents {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
   }
 
+  /** The replacement of an agent's only process has already shown its loss. */
   boolean isLost(Endpoint agent) {
-    return fleet.isLost(agent);
+    return retiredAgents.contains(agent) || fleet.isLost(agent);
   }
 
   boolean hasAttempt(Endpoint agent) throws FailedCallException {
