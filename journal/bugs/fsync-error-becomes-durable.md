@@ -8,6 +8,7 @@
 
 **Fix.** A failed fsync saves what the disk holds of each page that it covered. Reads still return the new content. A power cut brings back the saved one, unless a later write to that page has become durable.
 
-**Cost.** At most 16 MiB of memory for each such file. Further pages stay dirty, as all did before.
+**Cost.** At most 16 MiB of memory for each volume. Further pages stay dirty, as all did before. The first version had that limit for each file and kept deleted ones,
+and a tester (a model) exhausted the heap with the failed snapshots of Redis.
 
 **Test.** `DiskFaultTest.repeatedSyncSkipsThePagesOfAFailedOne`.

@@ -9,6 +9,8 @@
 | With two nodes, `failover.require_quorum=true` makes a trial refuse its fault | Nothing validated a fix | `Fix` loads each failover and load setting together with the trial's own, and omits a refused one |
 | MariaDB's semi-sync files with `skip-log-bin` were not refused, and ran with a binary log that no report listed | `mariadbd --help` prints that option as `0`, not as unset | `0` is read as OFF |
 
+A tester (a model) then found that the remaining settings were offered as a whole fix, and still lost writes under Sentinel. The report now says that loss can remain.
+
 The report filters the overrides, and the diagnosis keeps them, so stored results are unchanged.
 
 **Not fixed.** A report has no access to the user's files. If an async server keeps its data on a tmpfs, the rerun with semi-sync is still refused, with a message that names that line.

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 final class UnwrittenPages {
   static final int PAGE_BYTES = 4096;
 
-  /** Further pages of a file stay dirty, which cannot cause a loss. */
+  /** Further pages of the volume stay dirty, which cannot cause a loss. */
   static final int MAX_PAGE_COUNT = 4096;
 
   /** {@code sequence} is that of the last change before the failure. */
@@ -24,8 +24,12 @@ final class UnwrittenPages {
 
   /** A page that has failed before keeps its earlier {@code diskContent}. */
   void addPage(Inode file, long index, byte[] diskContent, long sequence) {
+    pagesByFile
+        .entrySet()
+        .removeIf(entry -> entry.getKey().isDeleted() || entry.getValue().isEmpty());
+    int pageCount = pagesByFile.values().stream().mapToInt(Map::size).sum();
     NavigableMap<Long, Page> pages = pagesByFile.computeIfAbsent(file, key -> new TreeMap<>());
-    if (pages.size() < MAX_PAGE_COUNT || pages.containsKey(index)) {
+    if (pageCount < MAX_PAGE_COUNT || pages.containsKey(index)) {
       pages.merge(
           index,
           new Page(ByteBuffer.wrap(diskContent), sequence),

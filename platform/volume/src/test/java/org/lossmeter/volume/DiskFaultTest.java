@@ -141,4 +141,16 @@ class DiskFaultTest extends VolumeFixture {
     assertThat(runScript("cat settings")).isEqualTo("a");
     assertThat(faults.getAffectedCount()).isZero();
   }
+
+  /** Together, the files are larger than the volume's heap. */
+  @Test
+  void failedSyncsOfDeletedFilesLeaveNothingInMemory() throws IOException {
+    faults.setFailing(true);
+
+    runScript(
+        "for index in $(seq 18); do dd if=/dev/zero of=snapshot bs=1M count=16 conv=fsync 2>/dev/null || rm snapshot; done");
+
+    assertThat(volume.hasFailed()).isFalse();
+    assertThat(faults.getAffectedCount()).isEqualTo(18);
+  }
 }

@@ -21,8 +21,9 @@ import org.lossmeter.settings.topology.ManagerType;
  *
  * @param overrides {@code KEY=VALUE} trial settings; none if the remedies are only practices
  * @param type decides the syntax of a server setting
+ * @param complete false if a cause needs a setting that does not apply to the trial
  */
-record Fix(List<String> overrides, DatabaseType type) {
+record Fix(List<String> overrides, DatabaseType type, boolean complete) {
   /** The choice of lossmeter's own failover manager, and the settings that only it obeys. */
   private static final Pattern ELECTION_SETTING =
       Pattern.compile(
@@ -46,15 +47,19 @@ record Fix(List<String> overrides, DatabaseType type) {
             requested.isObject()
                 ? trialSettings.<ObjectNode>deepCopy().set("replication", requested)
                 : trialSettings);
-    return new Fix(
+    List<String> needed =
         explanations.stream()
             .flatMap(explanation -> explanation.causes().stream())
             .flatMap(cause -> cause.overrides().stream())
             .distinct()
             .filter(override -> !RecordedSettings.isInForce(override, settings))
-            .filter(override -> isApplicable(override, trialSettings))
-            .toList(),
-        DatabaseType.resolveType(trialSettings.at("/database/type").asText()));
+            .toList();
+    List<String> applicable =
+        needed.stream().filter(override -> isApplicable(override, trialSettings)).toList();
+    return new Fix(
+        applicable,
+        DatabaseType.resolveType(trialSettings.at("/database/type").asText()),
+        applicable.size() == needed.size());
   }
 
   /**
@@ -104,6 +109,10 @@ record Fix(List<String> overrides, DatabaseType type) {
       }
     }
     return Phrases.joinSentences(
-        serverValues.isEmpty() ? "" : type.describeFix(serverValues), others.toString());
+        serverValues.isEmpty() ? "" : type.describeFix(serverValues),
+        others.toString(),
+        complete
+            ? ""
+            : "Loss can remain: a cause needs a change of your failover tool or of the number of nodes, which no setting here makes.");
   }
 }

@@ -57,4 +57,14 @@ class FixTest {
             SettingsLoader.load(
                 null, List.of("database.nodes=" + nodeCount, "failover.require_quorum=false"), 2));
   }
+
+  @ParameterizedTest
+  @CsvSource({"sentinel, true", "builtin, false"})
+  void statesThatAnOmittedSettingLeavesALoss(String manager, boolean expected) {
+    JsonNode settings = recordSettings(3);
+    ((ObjectNode) settings.get("failover")).put("manager", manager);
+
+    assertThat(Fix.of(EXPLANATIONS, settings).describeSettings().contains("Loss can remain"))
+        .isEqualTo(expected);
+  }
 }
