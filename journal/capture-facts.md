@@ -32,7 +32,7 @@ The lists come from the servers themselves: `SHOW GLOBAL VARIABLES`, `SHOW REPLI
 |---|---|
 | Every name with `repl`, `source`, `rpl`, `relay`, `binlog`, `log_bin`, `gtid`, `sync`, `flush`, `doublewrite`, `recovery` or `storage_engine` (MariaDB's `master` and `slave` are translated), unless a later row has it | Reproduced. If the trial's server lacks it, no `yes` |
 | `binlog_*cache_size`, `binlog_expire_logs_*`, `max_binlog_size`, `max_relay_log_size`, `rpl_read_size`, `rpl_semi_sync_*_trace_level`, `log_slow_replica_statements`, `log_statements_unsafe_for_binlog`, `log_bin_trust_function_creators`, `session_track_gtids`, `select_into_disk_sync*`, the temporary tables' engines, InnoDB's page-flushing and spin settings | Harmless: sizes, logging and pacing |
-| `gtid_executed`, `gtid_purged`, `gtid_*_pos`, `gtid_*_state`, `read_only`, `super_read_only`, `skip_replica_start` | Positions and roles. The flags are reproduced if they come from a start-up source |
+| `gtid_executed`, `gtid_purged`, `gtid_*_pos`, `gtid_*_state`, `read_only`, `super_read_only`, `skip_replica_start` | Positions and roles. Refused if a node has GTIDs that their source has not assigned. The flags are reproduced if they come from a start-up source |
 | `rpl_semi_sync_source_enabled` | A role, with `failover.toggle_semi_sync`. No `yes` if a primary would restart writable without it |
 | `replicate_*_db`, `replicate_*_table`, `binlog_*_db` | Refused unless the captured ones and the files' ones each replicate `schema` |
 | `datadir`, `log_bin_basename`, `relay_log_basename`, InnoDB's three directories | Refused on a tmpfs |

@@ -91,6 +91,7 @@ public final class Captures {
               .toList());
     }
     return inspection
+        .withCaptureVersion(capture.captureVersion())
         .withMissingInputs(
             Stream.concat(streamMissingInputs(capture), inspection.missingInputs().stream())
                 .toList())

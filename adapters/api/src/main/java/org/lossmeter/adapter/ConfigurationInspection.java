@@ -28,6 +28,8 @@ import org.lossmeter.settings.ToolDefinition;
  * @param commitOverrides those of a capture; an attached server reports its own
  * @param tool null without {@code failover.tool}
  * @param upgradeVersion the version of {@code database.upgrade_binaries}; null without that setting
+ * @param captureVersion the {@code capture_version} of the configuration's capture; null without
+ *     one
  */
 @RecordBuilder
 public record ConfigurationInspection(
@@ -39,7 +41,8 @@ public record ConfigurationInspection(
     List<MissingInput> missingInputs,
     List<CommitOverride> commitOverrides,
     @Nullable ToolDefinition tool,
-    @Nullable String upgradeVersion)
+    @Nullable String upgradeVersion,
+    @Nullable Integer captureVersion)
     implements ConfigurationInspectionBuilder.With {
   public ConfigurationInspection(
       ReplicationSettings replication,
@@ -47,7 +50,17 @@ public record ConfigurationInspection(
       Map<String, ConfigurationObservation> nodes,
       @Nullable Duration detectionTimeout,
       @Nullable ServerSizes sizes) {
-    this(replication, origin, nodes, detectionTimeout, sizes, List.of(), List.of(), null, null);
+    this(
+        replication,
+        origin,
+        nodes,
+        detectionTimeout,
+        sizes,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        null);
   }
 
   public ConfigurationInspection(

@@ -90,7 +90,12 @@ public record ServerSummary(
         settings,
         distributions.isEmpty() ? null : distributions,
         mergeNodes(servers, server -> Stream.ofNullable(server.commitContract())),
-        mergeNodes(servers, server -> server.missingInputs().stream()),
+        mergeNodes(
+            servers,
+            server ->
+                Stream.concat(
+                    server.missingInputs().stream(),
+                    LegacyCapture.findMissingInput(server).stream())),
         mergeNodes(servers, server -> server.commitOverrides().stream()));
   }
 

@@ -56,6 +56,9 @@ public record ClusterCapture(
     /** It overrides them from a file of the server's own, which may have changed since. */
     @JsonProperty("persisted")
     PERSISTED,
+    /** A failover tool writes it from its own configuration at each start. */
+    @JsonProperty("generated")
+    GENERATED,
     /** It was set at run time, or the server does not report its origin. */
     @JsonProperty("run_time")
     RUN_TIME
@@ -67,7 +70,8 @@ public record ClusterCapture(
    * @param server its effective settings, as lines of its own configuration file
    * @param failoverTool likewise for its failover tool; empty if that was not captured
    * @param omitted the names of the settings that set an identity, an address, a path or a secret
-   * @param origins by name, for the replication settings that are not known to be defaults
+   * @param origins by name, for the replication settings that are not known to be defaults, and for
+   *     the libraries of installed plug-ins
    */
   public record Node(
       String address,

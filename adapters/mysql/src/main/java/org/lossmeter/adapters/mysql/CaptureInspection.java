@@ -25,6 +25,10 @@ record CaptureInspection(
   private static final Pattern ENABLED_SOURCE_FLAG =
       Pattern.compile("rpl_semi_sync_(source|master)_enabled = \"ON\"");
 
+  /** A server reports no origin for these, so its files may have lost one without a trace. */
+  private static final List<String> UNTRACKED_NAMES =
+      List.of("log_bin", "init_rpl_role", "replica_parallel_mode");
+
   private static boolean hasSourceFlag(ClusterCapture.Node node) {
     return node.server().stream().anyMatch(ENABLED_SOURCE_FLAG.asMatchPredicate());
   }
@@ -86,6 +90,7 @@ record CaptureInspection(
     Map<String, ClusterCapture.Origin> origins =
         captured.origins().entrySet().stream()
             .filter(entry -> !entry.getKey().equals(ServerVariables.SOURCE_ENABLED))
+            .filter(entry -> !PluginLists.isSemiSync(entry.getKey()))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     List<MissingInput> inputs = new ArrayList<>();
     origins.keySet().stream()
@@ -117,13 +122,18 @@ record CaptureInspection(
       OptionIsolation isolation = new OptionIsolation(server);
       check
           .compareFiles(
-              fileOptions.stream()
-                  .map(option -> isolation.expandName(option).getVariableName())
+              Stream.concat(
+                      UNTRACKED_NAMES.stream(),
+                      fileOptions.stream()
+                          .map(option -> isolation.expandName(option).getVariableName()))
                   .filter(ReplicationFacts::isReplicationVariable)
                   .collect(Collectors.toSet()),
               selectValues(server.resolveVariables(capturedOptions)),
               selectValues(restarted))
           .ifPresent(inputs::add);
+      if (!overriddenNames.contains(SemiSyncPlugins.LOAD_OPTION)) {
+        checkPlugins(node, captured, listedOptions, capturedOptions).ifPresent(inputs::add);
+      }
       if (captured.origins().get(ServerVariables.SOURCE_ENABLED)
           != ClusterCapture.Origin.OVERRIDE) {
         restartsWithFlag = restarted.isEnabled(ServerVariables.SOURCE_ENABLED);
@@ -157,6 +167,30 @@ record CaptureInspection(
     return inputs;
   }
 
+  /** Reports the loaded plug-ins that neither the files nor {@code mysql.plugin} account for. */
+  private static Optional<MissingInput> checkPlugins(
+      String node,
+      ClusterCapture.Node captured,
+      List<ServerOption> listedOptions,
+      List<ServerOption> capturedOptions) {
+    List<String> libraries =
+        capturedOptions.stream()
+            .filter(PluginLists::isPluginList)
+            .flatMap(list -> PluginLists.listEntries(list).stream())
+            .filter(PluginLists::isSemiSync)
+            .filter(library -> !captured.origins().containsKey(library))
+            .filter(library -> !PluginLists.isLoadedOrRequired(listedOptions, library))
+            .toList();
+    return libraries.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new MissingInput(
+                "server",
+                "Neither the server files nor the capture show that a restart of %s (%s) loads %s."
+                    .formatted(node, captured.address(), String.join(", ", libraries)),
+                "plugin_load_add in that node's files or, after INSTALL PLUGIN, a new capture by an account with SELECT on mysql.plugin"));
+  }
+
   private List<ServerOption> readCapturedOptions(String node, ServerProgram server) {
     ConfigurationFiles files = machine.findFiles(settings, node);
     return new OptionIsolation(server)
@@ -168,7 +202,7 @@ record CaptureInspection(
                     .withGroupSuffix(null)));
   }
 
-  /** An installed plug-in is loaded at each start, whether or not the files name it. */
+  /** Assumes that the captured plug-ins are loaded again, which {@link #checkPlugins} verifies. */
   private static List<ServerOption> selectRestartOptions(
       ServerProgram server, List<ServerOption> listedOptions, List<ServerOption> capturedOptions) {
     OptionIsolation isolation = new OptionIsolation(server);

@@ -24,6 +24,7 @@ import org.lossmeter.settings.ClusterCapture;
  * @param status the status variables
  * @param channels the rows of {@code SHOW REPLICA STATUS}
  * @param logStatus the row of {@code SHOW BINARY LOG STATUS}; empty without a binary log
+ * @param installedLibraries those in {@code mysql.plugin}; empty if the account cannot read it
  */
 record CapturedServer(
     String address,
@@ -33,7 +34,8 @@ record CapturedServer(
     ServerVariables persisted,
     ServerVariables status,
     List<SqlRow> channels,
-    Map<String, String> logStatus) {
+    Map<String, String> logStatus,
+    List<String> installedLibraries) {
   private static final Pattern DEFAULT_ORIGIN = Pattern.compile("COMPILED|COMPILE-TIME|AUTO|");
   private static final Pattern RUN_TIME_ORIGIN = Pattern.compile("DYNAMIC|SQL");
 
@@ -77,7 +79,23 @@ record CapturedServer(
             : ServerVariables.normalizeNames(Map.of()),
         ServerVariables.queryVariables(session, "SHOW GLOBAL STATUS"),
         flavor.queryChannels(session),
-        variables.isEnabled("log_bin") ? flavor.queryBinaryLogStatus(session).values() : Map.of());
+        variables.isEnabled("log_bin") ? flavor.queryBinaryLogStatus(session).values() : Map.of(),
+        flavor instanceof MysqlFlavor ? queryInstalledLibraries(session) : List.of());
+  }
+
+  private static List<String> queryInstalledLibraries(SqlSession session) throws SQLException {
+    List<String> libraries = new ArrayList<>();
+    try {
+      for (SqlRow row : session.queryRows("SELECT dl FROM mysql.plugin")) {
+        libraries.add(row.getText("dl"));
+      }
+    } catch (SQLException e) {
+      // CaptureInspection names the grant if the server files do not answer the question.
+      if (!MysqlCapturer.isPrivilegeError(e)) {
+        throw e;
+      }
+    }
+    return libraries;
   }
 
   /** A promoted replica may keep its stopped channel. */
@@ -122,6 +140,9 @@ record CapturedServer(
         findOrigin(name).ifPresent(origin -> originByName.put(name, origin));
       }
     }
+    installedLibraries.stream()
+        .filter(PluginLists::isSemiSync)
+        .forEach(library -> originByName.put(library, ClusterCapture.Origin.OVERRIDE));
     lines.addAll(listStartupOptions());
     // A primary has no channel, and gets the filters in its variables when it becomes a replica.
     Stream.concat(

@@ -6,8 +6,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,8 @@ import org.lossmeter.settings.Role;
 /** Captures a MySQL or MariaDB cluster. */
 public final class MysqlCapturer implements ClusterCapturer {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_PRIMARY_REREADS = 6;
+  private static final Duration REREAD_INTERVAL = Duration.ofMillis(100);
 
   /** The errors of a statement that needs a table's or a global privilege. */
   private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1142, 1227);
@@ -84,24 +90,51 @@ public final class MysqlCapturer implements ClusterCapturer {
   private static List<CapturedServer> queryServers(AdapterContext context) throws IOException {
     Flavor flavor = createFlavor(context.plan().settings().database().type());
     MysqlConnector connector = MysqlConnector.forCapture(context);
-    List<CapturedServer> servers = new ArrayList<>();
+    Map<String, ProcessPlan> nodeByAddress = new HashMap<>();
+    List<CapturedServer> replies = new ArrayList<>();
     for (ProcessPlan node : context.plan().getProcesses(Role.DATABASE)) {
-      try (Connection connection = connector.openConnection(node.name(), TIMEOUT)) {
-        SqlSession session = new SqlSession(connection);
-        checkFlavor(node, session.queryText("SELECT @@version"), flavor);
-        servers.add(CapturedServer.queryServer(node.address().toString(), flavor, session));
-      } catch (SQLException e) {
-        if (PRIVILEGE_ERRORS.contains(e.getErrorCode())) {
-          throw new UsageException(
-              "%s: the account lacks a grant (%s); a capture needs %s"
-                  .formatted(node.address(), e.getMessage(), describeGrants(flavor)),
-              e);
-        }
-        throw new IOException(node.address() + ": " + e.getMessage(), e);
-      }
+      nodeByAddress.put(node.address().toString(), node);
+      replies.add(queryServer(connector, flavor, node));
+    }
+    List<CapturedServer> servers =
+        new ArrayList<>(
+            CapturedNodes.sortPrimaryFirst(
+                replies, CapturedServer::isPrimary, CapturedServer::address));
+    // A replica that was read later has later GTIDs. It may also apply a transaction before the
+    // primary has committed it.
+    ProcessPlan primary = Objects.requireNonNull(nodeByAddress.get(servers.get(0).address()));
+    for (int count = 0; count < MAX_PRIMARY_REREADS && isBehindReplica(servers); count++) {
+      LockSupport.parkNanos(REREAD_INTERVAL.toNanos() * count);
+      servers.set(0, queryServer(connector, flavor, primary));
     }
     return CapturedNodes.sortPrimaryFirst(
         servers, CapturedServer::isPrimary, CapturedServer::address);
+  }
+
+  private static boolean isBehindReplica(List<CapturedServer> servers) {
+    return servers.stream()
+        .anyMatch(server -> UnassignedGtids.hasUnassignedGtid(server, servers.get(0)));
+  }
+
+  private static CapturedServer queryServer(
+      MysqlConnector connector, Flavor flavor, ProcessPlan node) throws IOException {
+    try (Connection connection = connector.openConnection(node.name(), TIMEOUT)) {
+      SqlSession session = new SqlSession(connection);
+      checkFlavor(node, session.queryText("SELECT @@version"), flavor);
+      return CapturedServer.queryServer(node.address().toString(), flavor, session);
+    } catch (SQLException e) {
+      if (isPrivilegeError(e)) {
+        throw new UsageException(
+            "%s: the account lacks a grant (%s); a capture needs %s"
+                .formatted(node.address(), e.getMessage(), describeGrants(flavor)),
+            e);
+      }
+      throw new IOException(node.address() + ": " + e.getMessage(), e);
+    }
+  }
+
+  static boolean isPrivilegeError(SQLException error) {
+    return PRIVILEGE_ERRORS.contains(error.getErrorCode());
   }
 
   private static void checkFlavor(ProcessPlan node, String version, Flavor flavor) {
@@ -153,6 +186,13 @@ public final class MysqlCapturer implements ClusterCapturer {
     if (Collections.frequency(serverIds, server.variables().getText("server_id")) > 1) {
       problems.add(
           server.address() + " has the server_id of another node, whose writes it would discard");
+    }
+    for (CapturedServer source : servers) {
+      if (UnassignedGtids.hasUnassignedGtid(server, source)) {
+        problems.add(
+            "%s has executed GTIDs that %s has not assigned yet, so it would not apply those writes"
+                .formatted(server.address(), source.address()));
+      }
     }
     for (ClusterPlugin plugin : ClusterPlugin.values()) {
       if (ClusterPlugin.isSelectedBy(server.variables().getText(plugin.getVariableName()))) {

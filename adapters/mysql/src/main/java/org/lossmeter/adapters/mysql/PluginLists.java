@@ -88,6 +88,27 @@ final class PluginLists {
     }
   }
 
+  /** Returns whether a server with {@code options} loads {@code library}, or exits without it. */
+  static boolean isLoadedOrRequired(List<ServerOption> options, String library) {
+    return isRequired(options, library)
+        || selectEffectiveLists(options).stream()
+            .flatMap(list -> listEntries(list).stream())
+            .map(entry -> Plugin.parseEntry(entry).library().strip())
+            .anyMatch(name -> name.equals(library) || library.equals(name + ".so"));
+  }
+
+  /** {@code plugin_load} discards the lists before it. */
+  private static List<ServerOption> selectEffectiveLists(List<ServerOption> options) {
+    List<ServerOption> lists = new ArrayList<>();
+    for (ServerOption list : options.stream().filter(PluginLists::isPluginList).toList()) {
+      if (list.getVariableName().equals("plugin_load")) {
+        lists.clear();
+      }
+      lists.add(list);
+    }
+    return lists;
+  }
+
   private static boolean isRequired(List<ServerOption> options, String library) {
     String prefix =
         ServerVariables.normalizeName(library)
@@ -101,15 +122,8 @@ final class PluginLists {
    * if dropping such an entry, or {@code plugin_dir}, would make a semi-sync entry load.
    */
   static void refuseRepairedLists(List<ServerOption> options, Path pluginDirectory) {
-    List<ServerOption> lists = new ArrayList<>();
-    for (ServerOption list : options.stream().filter(PluginLists::isPluginList).toList()) {
-      if (list.getVariableName().equals("plugin_load")) {
-        lists.clear();
-      }
-      lists.add(list);
-    }
     List<Plugin> loaded = new ArrayList<>();
-    for (ServerOption list : lists) {
+    for (ServerOption list : selectEffectiveLists(options)) {
       boolean abandoned = false;
       for (String entry : listEntries(list)) {
         if (abandoned && isSemiSync(entry)) {

@@ -52,6 +52,8 @@ class CapturedFactsTest {
     final Map<String, String> persisted = new HashMap<>();
     final Map<String, String> status = new HashMap<>();
     final Map<String, String> channel = new HashMap<>();
+    final Map<String, String> logStatus = new HashMap<>();
+    final List<String> installedLibraries = new ArrayList<>();
 
     void setVariable(String name, String value, String origin) {
       variables.put(name, value);
@@ -122,6 +124,73 @@ class CapturedFactsTest {
     replica.setVariable(name, value, "CONFIG");
 
     assertThat(describeCluster().unreproduced()).singleElement().asString().contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a:1-9, a:1-7, ''",
+    "a:1-9, 'a:1-9:tag:1-20,x:1-20', ''",
+    "a:1-9, a:1-10, a",
+    "a:1-9, 'x:1,a:1-9:500', a",
+    "a:1-4:6-9, a:1-7, a",
+    "'', a:1, a",
+    "a:1-9, 'a:1-9,c:1', c"
+  })
+  void mysqlGtidThatItsSourceHasNotAssignedIsRefused(
+      String primarySet, String replicaSet, String expectedSource) {
+    type = "mysql";
+    primary.variables.put("server_uuid", "a");
+    nodes.get(2).variables.put("server_uuid", "c");
+    primary.logStatus.put("Executed_Gtid_Set", primarySet);
+    replica.channel.put("Executed_Gtid_Set", replicaSet);
+
+    assertThat(describeCluster().unsupported())
+        .hasSize(expectedSource.isEmpty() ? 0 : 1)
+        .allMatch(text -> text.startsWith("b has executed GTIDs that " + expectedSource + " "));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0-1-9, 0", "'0-1-8,7-5-100', 0", "0-1-10, 1"})
+  void mariadbPositionAheadOfThePrimaryIsRefused(String position, int expectedCount) {
+    nodes.forEach(node -> node.variables.put("gtid_domain_id", "0"));
+    primary.variables.put("gtid_binlog_state", "0-1-9,0-2-4");
+    replica.variables.put("gtid_slave_pos", position);
+
+    assertThat(describeCluster().unsupported())
+        .hasSize(expectedCount)
+        .allMatch(text -> text.startsWith("b has executed GTIDs that a "));
+  }
+
+  @Tag("extended")
+  @Test
+  void removedOptionWithoutAnOriginRulesOutAYes() throws IOException {
+    primary.status.put("Rpl_status", "IDLE_SLAVE");
+
+    assertThat(listRequirements(inspectWithFile(FILE.replace("log_bin", ""), "")))
+        .hasSize(3)
+        .allMatch(text -> text.contains("log_bin from \"ON\" to \"OFF\""))
+        .first()
+        .asString()
+        .contains("init_rpl_role from \"SLAVE\" to \"MASTER\"");
+  }
+
+  /** The file's options of the replica plug-in are not loose, so that plug-in must be installed. */
+  @Tag("extended")
+  @Test
+  void pluginThatIsNeitherListedNorInstalledRulesOutAYes() throws IOException {
+    type = "mysql";
+    nodes.subList(1, 3).forEach(node -> node.installedLibraries.add("semisync_source.so"));
+    Files.writeString(
+        directory.resolve("my.cnf"),
+        translateNames(FILE).replace("rpl_semi_sync_source", "loose_rpl_semi_sync_source"));
+
+    assertThat(
+            listRequirements(
+                inspectCapture(
+                    describeCluster(), "server: my.cnf", "failover.toggle_semi_sync=true")))
+        .singleElement()
+        .asString()
+        .contains("database-1 (a) loads semisync_source.so.", "SELECT on mysql.plugin");
   }
 
   @Test
@@ -358,7 +427,8 @@ class CapturedFactsTest {
               parseReply(node.persisted),
               parseReply(node.status),
               node.channel.isEmpty() ? List.of() : List.of(new SqlRow(node.channel)),
-              Map.of()));
+              node.logStatus,
+              node.installedLibraries));
     }
     return MysqlCapturer.describeCluster(servers);
   }

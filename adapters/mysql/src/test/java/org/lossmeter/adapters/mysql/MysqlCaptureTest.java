@@ -10,6 +10,8 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -72,9 +74,25 @@ class MysqlCaptureTest {
     ConfigurationInspection inspection = inspectConfiguration(file, type);
     assertThat(inspection.replication().mode()).isEqualTo(ReplicationMode.SEMI_SYNC);
     assertThat(capture.unreproduced()).isEmpty();
-    assertThat(inspection.missingInputs())
+
+    // These files have every captured value, so only a later line can differ from the servers.
+    List<String> nodeFields = new ArrayList<>();
+    for (int index = 0; index < capture.nodes().size(); index++) {
+      List<String> lines = new ArrayList<>(capture.nodes().get(index).server());
+      // The captured servers have an init_file, which only sets up the test's accounts.
+      lines.add("init_file=");
+      Files.write(copyDirectory.resolve(index + ".cnf"), lines);
+      nodeFields.add("database-%d: {server: %d.cnf}".formatted(index + 1, index));
+    }
+    writeConfiguration(
+        copyDirectory, "capture: capture.json, nodes: {" + String.join(", ", nodeFields) + "}");
+    assertThat(inspectConfiguration(file, type).missingInputs()).isEmpty();
+    Files.writeString(copyDirectory.resolve("0.cnf"), "sync_binlog=1", StandardOpenOption.APPEND);
+    assertThat(inspectConfiguration(file, type).missingInputs())
         .map(MissingInput::description)
-        .anyMatch(text -> text.contains("sync_binlog from \"17\" to \"1\""));
+        .containsExactly(
+            "By the server files, a restart of database-1 (%s) changes sync_binlog from \"17\" to \"1\"."
+                .formatted(capture.nodes().get(0).address()));
 
     MysqlStatements.executeStatements(cluster, NODE_3, "STOP REPLICA SQL_THREAD");
     assertThat(takeCapture().unsupported()).singleElement().asString().contains("does not apply");
@@ -104,7 +122,8 @@ class MysqlCaptureTest {
             ServerVariables.normalizeNames(Map.of()),
             ServerVariables.normalizeNames(Map.of()),
             List.of(),
-            Map.of());
+            Map.of(),
+            List.of());
     Files.write(directory.resolve("my.cnf"), server.describeNode().server());
     Path file = writeConfiguration(directory, "server: my.cnf");
 

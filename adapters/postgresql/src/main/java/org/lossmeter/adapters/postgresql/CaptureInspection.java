@@ -88,6 +88,21 @@ record CaptureInspection(
         node.user.serverParameters().stream()
             .filter(parameter -> isFrom(parameter, capturedFile))
             .collect(Collectors.toMap(Parameter::name, Parameter::value));
+    boolean hasToolFile = !machine.findListedFiles(settings, node.name).failoverTool().isEmpty();
+    for (String name : List.copyOf(origins.keySet())) {
+      if (origins.get(name) != ClusterCapture.Origin.GENERATED) {
+        continue;
+      }
+      if (patroni != null
+          && hasToolFile
+          && isConfigurable(name, capturedValues.getOrDefault(name, ""))) {
+        fileValues.remove(name);
+        findRestartParameter(name, patroni, listed)
+            .ifPresent(parameter -> fileValues.put(name, server.evaluateParameter(parameter)));
+      } else {
+        origins.put(name, ClusterCapture.Origin.OVERRIDE);
+      }
+    }
     Set<String> overriddenNames = new HashSet<>();
     UserConfiguration.listOverrides(settings)
         .forEach(parameter -> overriddenNames.add(parameter.name()));
@@ -96,6 +111,29 @@ record CaptureInspection(
     }
     return new RestartCheck(node.name, captured.address(), origins, overriddenNames)
         .compareFiles(fileValues.keySet(), capturedValues, fileValues);
+  }
+
+  /** Patroni derives the other parameters from a node's role, or takes them only from etcd. */
+  private static boolean isConfigurable(String name, String value) {
+    return CapturedServer.isPortable(name, value)
+        && !PatroniConfiguration.isClusterParameter(name)
+        && !name.matches("primary_\\w+|recovery_(target\\w*|min_apply_delay)");
+  }
+
+  /**
+   * Returns Patroni's local or dynamic parameter, or else that of a base file. Patroni replaces
+   * postgresql.conf at each start.
+   */
+  private static Optional<Parameter> findRestartParameter(
+      String name, PatroniFile patroni, UserConfiguration listed) {
+    return patroni.listParameters().stream()
+        .filter(parameter -> parameter.name().equals(name))
+        .findFirst()
+        .or(
+            () ->
+                listed
+                    .findParameter(name)
+                    .filter(parameter -> !isFrom(parameter, PostgresqlSetup.CONFIGURATION_FILE)));
   }
 
   private static boolean isFrom(Parameter parameter, String file) {

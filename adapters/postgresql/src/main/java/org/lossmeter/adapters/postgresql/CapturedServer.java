@@ -152,9 +152,11 @@ record CapturedServer(
                 name,
                 source.equals(ALTERED_FILE)
                     ? ClusterCapture.Origin.PERSISTED
-                    : generated || isOverriding(name)
-                        ? ClusterCapture.Origin.OVERRIDE
-                        : ClusterCapture.Origin.FILE);
+                    : generated
+                        ? ClusterCapture.Origin.GENERATED
+                        : isOverriding(name)
+                            ? ClusterCapture.Origin.OVERRIDE
+                            : ClusterCapture.Origin.FILE);
           }
         });
     return origins;

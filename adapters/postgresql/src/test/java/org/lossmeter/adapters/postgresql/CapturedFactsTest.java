@@ -154,6 +154,38 @@ class CapturedFactsTest {
 
   @Tag("extended")
   @Tag("postgresql")
+  @ParameterizedTest
+  @CsvSource({
+    "on, '', ''",
+    "local, 'synchronous_commit: on', ''",
+    "local, '', '\"local\"'",
+    "'', '', its default"
+  })
+  void generatedValueIsComparedWithTheLocalAndDynamicParameters(
+      String dynamicValue, String localParameters, String expectedValue) throws IOException {
+    ObjectNode parameters = addStrictPatroni().withObject("/postgresql/parameters");
+    if (!dynamicValue.isEmpty()) {
+      parameters.put("synchronous_commit", dynamicValue);
+    }
+    nodes.forEach(node -> node.setParameter("synchronous_commit", "on", "postgresql.conf"));
+    standby.setParameter("recovery_target_timeline", "latest", "postgresql.conf");
+    Files.writeString(
+        directory.resolve("patroni.yml"), "postgresql: {parameters: {" + localParameters + "}}");
+
+    assertThat(
+            listRequirements(
+                inspectCapture(
+                    describeInstalledCluster(),
+                    "failover_tool: patroni.yml",
+                    "failover.manager=patroni")))
+        .hasSize(expectedValue.isEmpty() ? 0 : 3)
+        .allMatch(
+            text ->
+                text.contains("changes synchronous_commit from \"on\" to " + expectedValue + "."));
+  }
+
+  @Tag("extended")
+  @Tag("postgresql")
   @Test
   void nameOfNoNodeIsRefused() {
     standby.setParameter(NAMES, "ANY 1 (a, c, nightly)", "postgresql.conf");

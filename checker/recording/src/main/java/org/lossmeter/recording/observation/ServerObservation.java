@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param configuration added by the controller; null unless the adapter configured the server
  * @param commitContract added by the controller
  * @param missingInputs what the user's files leave open about this node; added by the controller
+ * @param captureVersion the {@code capture_version} of the configuration's capture; added by the
+ *     controller. Null without a capture, and in recordings of 0.4.0
  */
 @RecordBuilder
 public record ServerObservation(
@@ -31,7 +33,8 @@ public record ServerObservation(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<MissingInput> missingInputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<CommitOverride> commitOverrides)
+        List<CommitOverride> commitOverrides,
+    @Nullable Integer captureVersion)
     implements ServerObservationBuilder.With {
   /** The setting that names the user's files that could not be read. Absent if there is none. */
   public static final String UNREAD_FILES = "configuration.unread";
@@ -71,7 +74,7 @@ public record ServerObservation(
       SortedMap<String, String> settings,
       @Nullable ReplicationObservation replication,
       @Nullable ConfigurationObservation configuration) {
-    this(node, version, settings, replication, configuration, null, List.of(), List.of());
+    this(node, version, settings, replication, configuration, null, List.of(), List.of(), null);
   }
 
   public ServerObservation(String node, String version, SortedMap<String, String> settings) {

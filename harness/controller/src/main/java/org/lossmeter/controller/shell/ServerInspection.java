@@ -96,6 +96,7 @@ final class ServerInspection {
     }
     return server
         .withSettings(settings)
+        .withCaptureVersion(inspection.captureVersion())
         .withMissingInputs(inspection.missingInputs())
         .withCommitOverrides(
             Stream.concat(server.commitOverrides().stream(), inspection.commitOverrides().stream())

@@ -13,6 +13,7 @@ import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.CommitOverride;
 import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LocalConfiguration;
@@ -57,11 +58,20 @@ public final class FleetReplicationResolver implements ReplicationResolver {
                 "Configuration %s: %s"
                     .formatted(database.configuration(), input.formatRequirement()));
           }
+          for (CommitOverride override : inspection.commitOverrides()) {
+            missingInputLines.add(
+                "Configuration %s: In the capture, %s commits with %s = %s. A yes needs a new capture, taken after that is reset."
+                    .formatted(
+                        database.configuration(),
+                        override.scope(),
+                        override.name(),
+                        override.value()));
+          }
           return inspection.toResolution();
         });
   }
 
-  /** Returns one line for each question that the files inspected so far leave open. */
+  /** Returns one line for each open question or weaker commit that rules out a yes so far. */
   public List<String> formatMissingInputs() {
     return List.copyOf(missingInputLines);
   }

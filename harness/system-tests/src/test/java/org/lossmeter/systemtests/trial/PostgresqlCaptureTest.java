@@ -31,7 +31,7 @@ class PostgresqlCaptureTest {
     AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
     try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
       cluster.startServers();
-      writeLocalConfiguration(cluster, "server", "postgresql.conf");
+      writeLocalConfiguration(cluster, "server: \"" + files.resolve("postgresql.conf") + "\"");
       runSql(cluster, "CREATE ROLE monitor LOGIN");
       assertThat(startCapture().awaitExit(2).readStderr()).contains("GRANT pg_monitor TO monitor");
 
@@ -51,7 +51,17 @@ class PostgresqlCaptureTest {
       assertThat(primary.at("/settings/wal_writer_delay").asText()).isEqualTo("123");
       assertThat(primary.at("/replication/mode").asText()).isNotEqualTo("async");
       assertThat(primary.has("missing_inputs")).isFalse();
+      assertThat(primary.get("capture_version").asInt()).isEqualTo(2);
       assertThat(primary.at("/commit_overrides/0/scope").asText()).isEqualTo("role payments");
+      Files.writeString(
+          output.resolve("campaign.yaml"),
+          "{faults: [kill-9], settings: {failover.require_quorum: false, database: {type: postgresql, nodes: 2, configuration: production}}}");
+      assertThat(
+              new LossmeterProcess(
+                      output, "campaign", "campaign.yaml", "--local-config=local.yaml", "--dry-run")
+                  .awaitExit(0)
+                  .readStdout())
+          .contains("role payments commits with synchronous_commit = off");
 
       cluster.startLogReceiver("nightly");
       assertThat(takeCapture().at("/outside_peers/0/confirms_commits").asBoolean()).isTrue();
@@ -68,7 +78,7 @@ class PostgresqlCaptureTest {
         List.of("database.type=postgresql", "failover.manager=patroni"));
     try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
       cluster.startPatroni();
-      writeLocalConfiguration(cluster, "failover_tool", "patroni.yml");
+      writeLocalConfiguration(cluster, "");
       runSql(cluster, "CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
       cluster.patchDynamicConfiguration("{\"maximum_lag_on_failover\": 4321}");
       assertThat(startCapture().awaitExit(2).readStderr()).contains("--failover-tool");
@@ -106,20 +116,16 @@ class PostgresqlCaptureTest {
         .allMatch(line -> line.endsWith("your statement in persisted_settings."));
   }
 
-  /** The standby is listed first, and the configuration also has the cluster's files. */
-  private void writeLocalConfiguration(
-      DirectPostgresqlCluster cluster, String field, String fileName) throws IOException {
+  /** The standby is listed first, and the configuration has {@code fields} beside the capture. */
+  private void writeLocalConfiguration(DirectPostgresqlCluster cluster, String fields)
+      throws IOException {
     Files.writeString(
         output.resolve("local.yaml"),
         """
         clusters: {production: {nodes: ["%s", "%s"], user: monitor}}
-        configurations: {production: {capture: capture.json, %s: "%s"}}
+        configurations: {production: {capture: capture.json, %s}}
         """
-            .formatted(
-                cluster.formatAddress(2),
-                cluster.formatAddress(1),
-                field,
-                files.resolve(fileName)));
+            .formatted(cluster.formatAddress(2), cluster.formatAddress(1), fields));
   }
 
   private static void runSql(DirectPostgresqlCluster cluster, String sql) throws IOException {
