@@ -300,3 +300,15 @@ less strict in four ways:
 
 The same review saw one unexplained stall. With an application's MyISAM table on semi-sync MySQL, at 200 writes/s on overloaded cores, the round's read had not returned after three minutes, when
 the trial was ended. Writers that starve the table's read lock are the likely cause. It was not reproduced, so it has no test.
+
+## Operations that are repeated instead of excused
+
+An independent model found these replacements of [06120bb7](repeat-instead-of-excuse.md) weaker than their versions at 7df02d76. Another model, which wrote none of the controller's changes, restored them.
+
+| Test | Verdict |
+|---|---|
+| `MachineFailureTest.failureAfterMissedFailoverExemptsNothing` | Restored. It had counted any abort without a cause as the unresolved round. With a surviving agent, all four inputs now require their exact cause and one unresolved `no_primary` round. The refusal of the only agent has its own test, which requires `final_read_failed`. The old check of a recording is impossible, because a failed machine now ends the load |
+| `MachineFailureTest.agentThatStaysSilentForItsLeaseExplainsMissingPrimary` | Restored. It accepted an abort or a recording, and now requires the abort |
+| `FaultStepsTest.unconfirmedHealGetsNoSecondMarkerAndEndsNoEffect` | Restored by two further tests. An unreachable agent that returns leaves the heal unconfirmed and without a marker, and the effects end only after its reversal. One that stays away, the old input, leaves no marker and aborts the attempt, so no round exists in which to check the step |
+| `ScenarioMutationTest`, the lease in `FaultStage` | Restored. `MachineMonitor` now also repeats the lift of a paused agent, so that scenario has two guards. `FaultStepsTest.liftThatTimesOutIsRetriedWithinTheLease` has an agent that answers its probes, and fails with the lease's mutant alone |
+| `RoundsTest`, `PublishedFindingsTest` | Restored. They ignored sealed segments, because `FakeTrial`'s recording lacked the rounds' writes and reads. With `roundsRecorded` it has them, and the findings must hold with and without the sealed segment |

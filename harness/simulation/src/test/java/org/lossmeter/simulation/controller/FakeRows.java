@@ -128,6 +128,12 @@ final class FakeRows implements CommittedWrites {
     return outcomes.selectWrites(selection);
   }
 
+  IdentitySet getIssuedWrites() {
+    return readNames.isEmpty()
+        ? new IdentitySet()
+        : createRange(1, (long) readNames.size() * WRITES_PER_READ);
+  }
+
   private long findLastSequence(String readName) {
     return (readNames.indexOf(readName) + 1L) * WRITES_PER_READ;
   }

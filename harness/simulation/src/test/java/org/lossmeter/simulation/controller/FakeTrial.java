@@ -28,6 +28,7 @@ import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.controller.port.WrittenRecording;
 import org.lossmeter.load.Checkpoint;
 import org.lossmeter.load.CommittedWrites;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.ReadRows;
@@ -89,6 +90,10 @@ final class FakeTrial implements RecordingPort, ProgressPort {
   RowScan finalState = RowScan.empty();
   Supplier<CompletableFuture<Void>> staging = Futures::createCompleted;
   CompletableFuture<String> writtenChecksums = CompletableFuture.completedFuture("checksums");
+
+  /** Whether the recording has the writes and reads of {@link #rows}, as the segments do. */
+  boolean roundsRecorded;
+
   boolean streamsReplayed;
   boolean rowsIncluded;
   private final Map<Endpoint, FakeAgent> otherAgents = new HashMap<>();
@@ -348,9 +353,21 @@ final class FakeTrial implements RecordingPort, ProgressPort {
     stagedReads = reads;
     rowsIncluded = includeRows;
     Recording recording =
-        new Recording(trial, events, sealedOutcomes, List.of(), finalState, finalState);
+        roundsRecorded
+            ? createRecordingOfRounds(trial, events)
+            : new Recording(trial, events, sealedOutcomes, List.of(), finalState, finalState);
     stagedRecord = TrialConclusions.deriveTrial(recording);
     return CompletableFuture.completedFuture(new WrittenRecording(recording, writtenChecksums));
+  }
+
+  private Recording createRecordingOfRounds(TrialRecord trial, List<Event> events) {
+    IdentitySet writes = rows.getIssuedWrites();
+    RowScan state = RowScan.of(writes.subtract(rows.absent));
+    Map<String, ReadRows> reads = new HashMap<>();
+    stagedReads.forEach((name, stored) -> reads.put(name, loadRows(stored).join()));
+    return new Recording(
+            trial, events, rows.selectOutcomes(writes), rows.buildMarkers(), state, state)
+        .withReads(reads);
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 
-class FaultStepsTest {
+public class FaultStepsTest {
   /** The term that the manager allocates for its first election. */
   private static final long ELECTED_TERM = Terms.computeNextElection(Terms.FIRST);
 
@@ -352,6 +352,46 @@ class FaultStepsTest {
     assertThat(round.steps().get(3).detail()).endsWith("did not confirm the heal");
     assertThat(trial.worker.closedMarkers).contains("fault").doesNotContain("heal");
     assertThat(round.effectsEndMillis()).isNull();
+  }
+
+  @Test
+  void healOfAnUnreachableAgentGetsNoSecondMarkerAndEndsNoEffectUntilItReturns() {
+    FakeTrial trial = createTrial(STALL, KILL, WAIT, "{name: heal, action: heal}");
+    trial.runAt(11_000, () -> trial.agent.reachable = false);
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(50_000, () -> trial.agent.reachable = true);
+
+    RoundObservation round = trial.runRound();
+
+    assertThat(round.steps().get(3).status()).isEqualTo(StepObservation.Status.UNCONFIRMED);
+    assertThat(round.steps().get(3).detail()).endsWith("did not confirm the heal");
+    assertThat(trial.worker.closedMarkers).contains("fault").doesNotContain("heal");
+    assertThat(trial.agent.revertedMillis.get("stall")).isGreaterThanOrEqualTo(50_000);
+    assertThat(round.effectsEndMillis())
+        .isGreaterThanOrEqualTo(trial.agent.revertedMillis.get("stall"));
+  }
+
+  @Test
+  void healOfALostAgentGetsNoSecondMarkerAndEndsTheAttempt() {
+    FakeTrial trial = createTrial(STALL, KILL, WAIT, "{name: heal, action: heal}");
+    trial.runAt(11_000, () -> trial.agent.reachable = false);
+    trial.electAt(13_000, "database-3", 2);
+
+    assertThat(trial.runToAbort().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(trial.worker.closedMarkers).contains("fault").doesNotContain("heal");
+  }
+
+  /** The agent answers every probe, so only the retries within its lease repeat the lift. */
+  @Test
+  void liftThatTimesOutIsRetriedWithinTheLease() {
+    FakeTrial trial = createTrial(STALL, KILL);
+    trial.agent.revertReplyDelayMillis = 600_000;
+    trial.electAt(13_000, "database-3", 2);
+    trial.runAt(60_000, () -> trial.agent.revertReplyDelayMillis = 0);
+
+    assertThat(trial.runRound().effectsEndMillis())
+        .as("the retried lift ends the effects")
+        .isGreaterThanOrEqualTo(60_000);
   }
 
   private static FakeTrial createTrial(String... steps) {

@@ -36,7 +36,7 @@ class MachineFailureTest {
     FakeTrial brief = new FakeTrial();
     brief.runAt(11_000, () -> brief.agent.reachable = false);
 
-    assertThat(brief.runToInvalidity().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(brief.runToAbort().cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
   }
 
   @ParameterizedTest
@@ -118,8 +118,15 @@ class MachineFailureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"restart,true", "restart,false", "refusal,false", "disk,false"})
-  void failureAfterMissedFailoverExemptsNothing(String failure, boolean takeover) {
+  @CsvSource({
+    "restart,true,AGENT_LOST",
+    "restart,false,AGENT_LOST",
+    "refusal,false,AGENT_LOST",
+    "disk,false,DISK_FULL"
+  })
+  void failureAfterMissedFailoverExemptsNothing(
+      String failure, boolean takeover, Invalidity.Cause expectedCause) {
+    FakeAgent survivingAgent = trial.moveToOwnAgent("ledger-3");
     trial.runAt(
         100_000,
         () -> {
@@ -129,12 +136,28 @@ class MachineFailureTest {
           }
         });
 
-    TrialResult result = trial.agent.segments.reconcile(trial.runToAbort());
+    Invalidity abort = trial.runToAbort();
 
+    assertThat(abort.cause()).isEqualTo(expectedCause);
+    TrialResult result = survivingAgent.segments.reconcile(abort);
+    assertThat(result.roundFindings()).hasSize(1);
+    assertThat(result.roundFindings().get(0).reasons()).containsExactly(Reason.NO_PRIMARY);
+    assertThat(AttemptRules.assessAttempt(result, null).rounds().unresolved()).isEqualTo(1);
+  }
+
+  @Test
+  void lossOfEveryAgentAfterMissedFailoverExemptsNothing() {
+    trial.runAt(100_000, () -> failMachine("refusal"));
+
+    Invalidity abort = trial.runToAbort();
+
+    assertThat(abort.reason()).isEqualTo(Reason.FINAL_READ_FAILED);
+    assertThat(abort.detail()).contains("no agent could store");
+    TrialResult result = trial.agent.segments.reconcile(abort);
     assertThat(result.roundFindings().get(0).reasons()).containsExactly(Reason.NO_PRIMARY);
     AttemptEvidence evidence = AttemptRules.assessAttempt(result, null);
-    // An attempt that the harness did not stop counts as one unresolved round.
-    assertThat(evidence.rounds().unresolved() + (evidence.stoppedByHarness() ? 0 : 1)).isEqualTo(1);
+    assertThat(evidence.faultBegan()).isTrue();
+    assertThat(evidence.stoppedByHarness()).isFalse();
   }
 
   private void failMachine(String failure) {

@@ -31,6 +31,7 @@ class PublishedFindingsTest {
     trial.cluster.linearLog = null;
     trial.cluster.setPrimary("database-1", 1, "first");
     trial.rows.readsPerPrimary = 2;
+    trial.roundsRecorded = true;
   }
 
   @Test
@@ -46,6 +47,9 @@ class PublishedFindingsTest {
     trial.runToRecording();
 
     assertThat(listRounds())
+        .extracting(round -> round.lossBounds().lower())
+        .containsExactly(20L, 0L, 0L);
+    assertThat(listUnsealedRounds())
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(20L, 0L, 0L);
   }
@@ -87,6 +91,7 @@ class PublishedFindingsTest {
 
     assertThat(trial.readNodes).containsOnly("database-2");
     assertThat(listRounds().get(0).finished()).isTrue();
+    assertThat(listUnsealedRounds().get(0).finished()).isTrue();
     assertThat(trial.agent.segments.listFindingsOfEachPrefix())
         .allMatch(round -> round.lostWrites().isEmpty());
   }
@@ -193,6 +198,7 @@ class PublishedFindingsTest {
   void agentThatMissedRoundsGetsThemWithTheNextOne() {
     FakeTrial longer = FakeTrial.ofRounds(5).electAfterEachKill();
     FakeAgent ledgerAgent = longer.moveToOwnAgent("ledger-3");
+    longer.roundsRecorded = true;
     longer.rows.absent.add(1, 98, 100);
     longer.runAt(12_000, () -> ledgerAgent.reachable = false);
     longer.readListener = () -> ledgerAgent.reachable |= longer.storedRows.size() >= 3;
@@ -204,6 +210,10 @@ class PublishedFindingsTest {
         .isEqualTo(longer.agent.segments.selectUnsealed().listFindings());
     assertThat(ledgerAgent.segments.selectUnsealed().listFindings().get(0).lossBounds().lower())
         .isEqualTo(3);
+    assertThat(ledgerAgent.segments.listFindings())
+        .isEqualTo(longer.agent.segments.listFindings())
+        .extracting(round -> round.lossBounds().lower())
+        .containsExactly(3L, 0L, 0L, 0L, 0L);
   }
 
   @Test
@@ -224,6 +234,7 @@ class PublishedFindingsTest {
 
     assertThat(beforeTakeover).contains(Reason.RESTORE_FAILED);
     assertThat(listRounds().get(0).reasons()).contains(Reason.RESTORE_FAILED);
+    assertThat(listUnsealedRounds().get(0).reasons()).contains(Reason.RESTORE_FAILED);
   }
 
   private static FakeTrial createTrialWithFinalLoss() {
@@ -259,6 +270,11 @@ class PublishedFindingsTest {
   }
 
   private List<RoundFindings> listRounds() {
+    return trial.agent.segments.listFindings();
+  }
+
+  /** Returns what the agent would report if the final read's segment had not arrived. */
+  private List<RoundFindings> listUnsealedRounds() {
     return trial.agent.segments.selectUnsealed().listFindings();
   }
 }

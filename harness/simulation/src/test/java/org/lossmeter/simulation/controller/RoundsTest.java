@@ -175,6 +175,7 @@ class RoundsTest {
   @Test
   void failedRestoreKeepsTheFinishedRounds() {
     FakeTrial trial = createTrial(5);
+    trial.roundsRecorded = true;
     trial.runAt(25_000, () -> trial.cluster.restoreFailure = new IOException("diverged"));
 
     assertThat(trial.runToRecording().invalidity()).isNull();
@@ -186,11 +187,14 @@ class RoundsTest {
         .isEqualTo(RoundsFailure.Kind.RESTORE);
     assertThat(trial.agent.segments.selectUnsealed().listFindings().get(1).reasons())
         .contains(Reason.RESTORE_FAILED);
+    assertThat(trial.agent.segments.listFindings().get(1).reasons())
+        .contains(Reason.RESTORE_FAILED);
   }
 
   @Test
   void failedReadIsRecordedAndPublishedAlthoughTheFinalReadSucceeds() {
     FakeTrial trial = createTrial(3);
+    trial.roundsRecorded = true;
     trial.readListener =
         () -> {
           if (!trial.streamsReplayed) {
@@ -203,6 +207,10 @@ class RoundsTest {
     assertThat(trial.agent.segments.selectUnsealed().listFindingsOfEachPrefix())
         .flatExtracting(RoundFindings::reasons)
         .containsExactly(Reason.ROUND_READ_FAILED);
+    // FakeRows has no acks for a round that only the final read covers.
+    assertThat(trial.agent.segments.listFindings())
+        .flatExtracting(RoundFindings::reasons)
+        .containsExactly(Reason.NO_FAILOVER, Reason.INSUFFICIENT_ACKS, Reason.ROUND_READ_FAILED);
   }
 
   @Test
@@ -240,7 +248,7 @@ class RoundsTest {
     trial.runAt(40_000, () -> trial.ledger.awaitMajorityLoss().complete("two nodes are dead"));
 
     assertThat(trial.runToAbort().beforeFault()).isFalse();
-    assertThat(trial.agent.segments.selectUnsealed().listFindings())
+    assertThat(trial.agent.segments.listFindings())
         .extracting(RoundFindings::lostWrites)
         .containsExactly(
             List.of(new IdentityRange(1, 98, 100)), List.of(new IdentityRange(1, 101, 103)));
@@ -268,6 +276,7 @@ class RoundsTest {
   @Test
   void olderRowsThatAPrimaryLacksCauseOneCompleteReadAndALossInItsRound() {
     FakeTrial trial = createTrial(5);
+    trial.roundsRecorded = true;
     trial.readListener =
         () -> {
           if (trial.readRequests.size() == 3) {
@@ -284,7 +293,10 @@ class RoundsTest {
     assertThat(trial.agent.segments.selectUnsealed().listFindings())
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(0L, 0L, 20L, 0L);
-    assertThat(trial.agent.segments.selectUnsealed().listFindingsOfEachPrefix())
+    assertThat(trial.agent.segments.listFindings())
+        .extracting(round -> round.lossBounds().lower())
+        .containsExactly(0L, 0L, 20L, 0L, 0L);
+    assertThat(trial.agent.segments.listFindingsOfEachPrefix())
         .allMatch(version -> version.lossBounds().lower() == (version.number() == 3 ? 20 : 0));
     assertThat(trial.storedRows).extracting(rows -> rows.state().rowCount()).containsOnly(100L);
   }
@@ -293,6 +305,7 @@ class RoundsTest {
   @ValueSource(booleans = {true, false})
   void damageThatARestoreReportsIsPublishedAndRecordedOnce(boolean restoreFails) {
     FakeTrial trial = createTrial(3);
+    trial.roundsRecorded = true;
     RestoreObservation damage =
         new RestoreObservation(1, "database-1", RestoreObservation.Kind.MISSING_ROWS, 4, "");
     trial.agent.restoreListener =
@@ -310,6 +323,7 @@ class RoundsTest {
         .containsExactly(damage);
     assertThat(trial.agent.segments.selectUnsealed().listFindings().get(0).reasons())
         .contains(Reason.ANOMALY);
+    assertThat(trial.agent.segments.listFindings().get(0).reasons()).contains(Reason.ANOMALY);
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.lossmeter.simulation.controller.FaultStepsTest;
 import org.lossmeter.simulation.kernel.SourceMutant;
 
 /** Disables the branch that a named scenario guards. The scenario must then fail. */
@@ -24,6 +25,11 @@ class ScenarioMutationTest {
           "controller.agents.MachineMonitor",
           "checkAvailability(long millis) {",
           "checkAvailability(long millis) { if (true) return CompletableFuture.completedFuture(Availability.ANSWERED);");
+  private static final SourceMutant NO_LIFT_RETRY = new SourceMutant(
+                CONTROLLER,
+                "controller.round.FaultStage",
+                "HarnessFailureRules.AGENT_LEASE.toMillis()",
+                "0");
   private static final SourceMutant SHORT_WINDOW =
       new SourceMutant(
           CONTROLLER, "controller.round.RoundSequence", "start.loadInterrupted()", "false");
@@ -117,12 +123,13 @@ class ScenarioMutationTest {
             "successorThatAnUnfinishedStepCutsOffIsAwaited",
             "ROUND_COUNTS_ITS_LOSS",
             REACHABLE_SUCCESSORS,
-            new SourceMutant(
-                CONTROLLER,
-                "controller.round.FaultStage",
-                "HarnessFailureRules.AGENT_LEASE.toMillis()",
-                "0"),
+            NO_LIFT_RETRY,
             NO_REPETITION),
+        describeDefect(
+            FaultStepsTest.class,
+            "liftThatTimesOutIsRetriedWithinTheLease",
+            "the retried lift ends the effects",
+            NO_LIFT_RETRY),
         describeDefect(
             PrimaryScenarioTest.class,
             "lateMarkerDoesNotVerifyARestartedPrimary",
