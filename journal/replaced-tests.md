@@ -312,3 +312,6 @@ An independent model found these replacements of [06120bb7](repeat-instead-of-ex
 | `FaultStepsTest.unconfirmedHealGetsNoSecondMarkerAndEndsNoEffect` | Restored by two further tests. An unreachable agent that returns leaves the heal unconfirmed and without a marker, and the effects end only after its reversal. One that stays away, the old input, leaves no marker and aborts the attempt, so no round exists in which to check the step |
 | `ScenarioMutationTest`, the lease in `FaultStage` | Restored. `MachineMonitor` now also repeats the lift of a paused agent, so that scenario has two guards. `FaultStepsTest.liftThatTimesOutIsRetriedWithinTheLease` has an agent that answers its probes, and fails with the lease's mutant alone |
 | `RoundsTest`, `PublishedFindingsTest` | Restored. They ignored sealed segments, because `FakeTrial`'s recording lacked the rounds' writes and reads. With `roundsRecorded` it has them, and the findings must hold with and without the sealed segment |
+| `MachineScenarioTest.attemptIsDatedFromItsEarliestMachineFailure` | Partly restored. It also requires that no round is kept, and the old input runs again as `attemptIsDatedFromASilentMachineThatBlocksItsFailover`. Its mutant still fails the assertion on the date, not `LOST_MACHINE_COSTS_ONLY_A_RERUN`. That invariant needs a finished round that the silence left unresolved, but such a round now waits until the machine replies or is lost, so the old input never reaches round 2. With the mutant, one seed each of 103 combinations of preset, machine and stage broke no invariant, which is no proof that none can |
+| `MachineScenarioTest.replicationCheckThatAPausedMachineFailsIsRepeated` | The same input. It expected `restore_failed` with an excuse, and the check is now repeated, so it expects the next round |
+| `PublishedFindingsTest.machineFailureThatOnlyAReplacementSeesExplainsNoFailedRestore` | Inverted: the old test asserted [the bug](bugs/later-reboot-excuses-failed-restore.md) |

@@ -38,7 +38,22 @@ class MachineScenarioTest {
                     "a second machine failed after a round without a manager",
                     run -> run.countMachineFailures() == 2))
         .as("the silent machine disturbed round 1")
-        .allMatch(run -> run.getResult().trial().invalidity().firstDisturbedRound() == 1);
+        .allMatch(run -> run.getResult().trial().invalidity().firstDisturbedRound() == 1)
+        .allMatch(run -> run.getResult().keptRounds().isEmpty());
+  }
+
+  /** Round 1 cannot settle without its manager, so the failure of round 2 never occurs. */
+  @Test
+  void attemptIsDatedFromASilentMachineThatBlocksItsFailover() {
+    assertThat(
+            NamedScenario.createSafePreset(
+                    "one-way-partition", 4, "failover.detection_timeout=3s", "failover.deadline=8s")
+                .addMachineFailure(REPLACED, "failover-manager", 1, Stage.FAULT_START, 16, 700)
+                .addMachineFailure(RESTARTED, "worker-2", 2, Stage.MARKER, 25, 65_600)
+                .runUntilReached("a machine failed", run -> run.countMachineFailures() > 0))
+        .allMatch(run -> run.countMachineFailures() == 1)
+        .allMatch(run -> run.getResult().trial().invalidity().firstDisturbedRound() == 1)
+        .allMatch(run -> run.getResult().keptRounds().isEmpty());
   }
 
   @ParameterizedTest

@@ -25,11 +25,12 @@ class ScenarioMutationTest {
           "controller.agents.MachineMonitor",
           "checkAvailability(long millis) {",
           "checkAvailability(long millis) { if (true) return CompletableFuture.completedFuture(Availability.ANSWERED);");
-  private static final SourceMutant NO_LIFT_RETRY = new SourceMutant(
-                CONTROLLER,
-                "controller.round.FaultStage",
-                "HarnessFailureRules.AGENT_LEASE.toMillis()",
-                "0");
+  private static final SourceMutant NO_LIFT_RETRY =
+      new SourceMutant(
+          CONTROLLER,
+          "controller.round.FaultStage",
+          "HarnessFailureRules.AGENT_LEASE.toMillis()",
+          "0");
   private static final SourceMutant SHORT_WINDOW =
       new SourceMutant(
           CONTROLLER, "controller.round.RoundSequence", "start.loadInterrupted()", "false");
