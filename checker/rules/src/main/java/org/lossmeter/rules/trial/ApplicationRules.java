@@ -1,7 +1,11 @@
 package org.lossmeter.rules.trial;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
@@ -38,52 +42,79 @@ final class ApplicationRules {
     }
     Recording recording = round.rounds().recording;
     JsonNode load = recording.trial().settings().path("load");
-    double requestsPerMilli =
-        load.path("application_rate").asDouble() / slots.applicationCount() / 1_000;
+    double requestsPerMilli = load.path("application_rate").asDouble() / 1_000;
     long recentCount = Math.max(1, Math.round(RECENT_MILLIS * requestsPerMilli));
-    IdentitySet answered = new IdentitySet();
-    long requestCount = 0;
-    for (Marker marker : round.getMarkers(firstStep.name()).values()) {
-      if (slots.isApplicationClient(marker.clientId())) {
-        long lastSequence = estimateLastRequest(round, firstStep, marker, requestsPerMilli);
-        long firstSequence = Math.max(1, lastSequence - recentCount + 1);
+    List<Marker> markers =
+        round.getMarkers(firstStep.name()).values().stream()
+            .filter(marker -> slots.isApplicationClient(marker.clientId()))
+            .sorted(Comparator.comparingInt(Marker::clientId))
+            .toList();
+    Map<Integer, Marker> windowMarkers = round.getMarkers(Marker.WINDOW_STEP);
+    long[] windowCounts = new long[markers.size()];
+    boolean hasWindowMarkers = true;
+    for (int index = 0; index < windowCounts.length; index++) {
+      Marker window = windowMarkers.get(markers.get(index).clientId());
+      hasWindowMarkers &= window != null;
+      windowCounts[index] = markers.get(index).after() - (window == null ? 0 : window.after());
+    }
+    // A marker only brackets the step: `before` omits the open writes, and `after` includes the
+    // requests during the step. The schedule shows how many of the latter there are.
+    LoadObservation windowStart = round.observed().windowStart();
+    long laterCount = 0;
+    if (hasWindowMarkers && windowStart != null) {
+      long scheduledCount =
+          (long) ((firstStep.startMillis() - windowStart.millis()) * requestsPerMilli);
+      long bracketedCount =
+          markers.stream().mapToLong(marker -> marker.after() - marker.before()).sum();
+      laterCount =
+          Math.max(0, Math.min(bracketedCount, Arrays.stream(windowCounts).sum() - scheduledCount));
+    }
+    IdentitySet acks = recording.outcomes().getIdentities(Outcome.ACKNOWLEDGED);
+    for (int newestIndex : listNewestClientCandidates(markers, windowCounts)) {
+      IdentitySet answered = new IdentitySet();
+      long requestCount = 0;
+      for (int index = 0; index < markers.size(); index++) {
+        Marker marker = markers.get(index);
+        // Rounds up for the clients that the round robin served last.
+        int rounding = Math.floorMod(index - newestIndex - 1, markers.size());
+        long laterShare = (laterCount + rounding) / markers.size();
+        long recentShare = (laterCount + recentCount + rounding) / markers.size() - laterShare;
+        long lastSequence = Math.max(marker.before(), marker.after() - laterShare);
+        long firstSequence = Math.max(1, lastSequence - recentShare + 1);
         requestCount += lastSequence - firstSequence + 1;
         if (firstSequence <= marker.before()) {
           answered.add(marker.clientId(), firstSequence, marker.before());
         }
       }
-    }
-    long ackCount =
-        recording
-            .outcomes()
-            .getIdentities(Outcome.ACKNOWLEDGED)
-            .intersect(answered)
-            .getCardinality();
-    if (ackCount == 0 || ackCount * 100 < requestCount * MIN_ACK_PERCENT) {
-      reasons.add(
-          ReasonDetail.APPLICATION_IDLE,
-          load.path("application").asText(),
-          ackCount,
-          requestCount,
-          MIN_ACK_PERCENT);
+      long ackCount = acks.intersect(answered).getCardinality();
+      if (ackCount == 0 || ackCount * 100 < requestCount * MIN_ACK_PERCENT) {
+        reasons.add(
+            ReasonDetail.APPLICATION_IDLE,
+            load.path("application").asText(),
+            ackCount,
+            requestCount,
+            MIN_ACK_PERCENT);
+        return;
+      }
     }
   }
 
   /**
-   * Returns the client's last sequence number that was requested before {@code step}. The marker
-   * only brackets it: {@code before} omits the open writes, and {@code after} includes the requests
-   * during the step.
+   * Returns the indexes of the clients that may have got the newest request; never empty. Requests
+   * go round robin, so that client has one more than the next, unless all counts are equal.
    */
-  private static long estimateLastRequest(
-      RoundRules round, StepObservation step, Marker marker, double requestsPerMilli) {
-    Marker window = round.getMarkers(Marker.WINDOW_STEP).get(marker.clientId());
-    LoadObservation windowStart = round.observed().windowStart();
-    if (window == null || windowStart == null) {
-      return marker.after();
+  private static int[] listNewestClientCandidates(List<Marker> markers, long[] windowCounts) {
+    long[] totalCounts = markers.stream().mapToLong(Marker::after).toArray();
+    for (long[] counts : List.of(windowCounts, totalCounts)) {
+      int[] indexes =
+          IntStream.range(0, counts.length)
+              .filter(index -> counts[index] > counts[(index + 1) % counts.length])
+              .toArray();
+      if (indexes.length > 0) {
+        return indexes;
+      }
     }
-    long scheduled =
-        window.after() + (long) ((step.startMillis() - windowStart.millis()) * requestsPerMilli);
-    return Math.max(marker.before(), Math.min(marker.after(), scheduled));
+    return IntStream.range(0, Math.max(1, markers.size())).toArray();
   }
 
   /** Returns {@code result} with its {@link ApplicationResult}, if the trial has an application. */

@@ -131,6 +131,41 @@ class ApplicationRulesTest {
     assertThat(builder.reconcile().verdict()).isEqualTo(expected);
   }
 
+  /** 100 clients share 5 writes/s, so only the requests of 10 clients are recent. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 0, false, ZERO_LOSS",
+    "6, 0, false, INCONCLUSIVE",
+    "40, 0, false, INCONCLUSIVE",
+    "40, 0, true, INCONCLUSIVE",
+    "60, 10, false, ZERO_LOSS"
+  })
+  void recentRequestsAreCountedAcrossClients(
+      int failedCount, int ackCount, boolean open, Verdict expected) {
+    RoundsBuilder builder = new RoundsBuilder(1, 101);
+    builder.applicationClientCount = 100;
+    builder.applicationRatePerClient = 0.05;
+    builder.injectFault();
+    builder.markers.removeIf(marker -> marker.clientId() > 1);
+    int newestSlot = failedCount + ackCount;
+    for (int slot = 1; slot <= 100; slot++) {
+      long sequence = slot <= newestSlot ? 21 : 20;
+      if (slot <= newestSlot) {
+        builder.sendWrites(slot, 1, slot <= failedCount ? Outcome.UNANSWERED : ACKNOWLEDGED);
+      }
+      // The window lasts a second, and so has five requests.
+      long windowSequence = slot <= newestSlot - 5 ? 21 : 20;
+      builder.markers.add(new Marker(slot + 1, Marker.WINDOW_STEP, 20, windowSequence));
+      builder.markers.add(
+          new Marker(slot + 1, Marker.REFERENCE_STEP, open ? 20 : sequence, sequence));
+    }
+
+    TrialResult result = builder.reconcile();
+
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.reasons()).isSubsetOf(Reason.INSUFFICIENT_ACKS);
+  }
+
   private static void moveFaultMarker(RoundsBuilder builder, long before, long after) {
     builder.markers.replaceAll(
         marker ->

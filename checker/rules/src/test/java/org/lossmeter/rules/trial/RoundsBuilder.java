@@ -73,6 +73,9 @@ public final class RoundsBuilder {
   /** How many of the last clients are those of an application. */
   public int applicationClientCount;
 
+  /** By default, each client's 10 acks before a fault are the requests of two seconds. */
+  double applicationRatePerClient = 5;
+
   public String earlyEnd;
   RoundsFailure roundsFailure;
   final List<StepObservation> harnessSteps = new ArrayList<>();
@@ -297,8 +300,7 @@ public final class RoundsBuilder {
             Map.of("clients", clientIds.length - applicationClientCount, "retries", retryCount));
     if (applicationClientCount > 0) {
       load.putAll(Map.of("application", "payments", "application_clients", applicationClientCount));
-      // Each client's 10 acks before a fault are the requests of two seconds.
-      load.put("application_rate", 5 * applicationClientCount);
+      load.put("application_rate", Math.round(applicationRatePerClient * applicationClientCount));
     }
     return load;
   }
