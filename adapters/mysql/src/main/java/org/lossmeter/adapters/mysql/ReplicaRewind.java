@@ -145,8 +145,9 @@ final class ReplicaRewind implements AutoCloseable {
     }
     IdentitySet missing = readApplicationRows(sql, primary);
     try {
-      missing = missing.subtract(readApplicationRows(sql, node));
-      if (missing.isEmpty() || !followPrimary(term)) {
+      IdentitySet stored = readApplicationRows(sql, node);
+      missing = missing.subtract(stored);
+      if (missing.isEmpty() || !followPrimary(term, /* hasRows= */ !stored.isEmpty())) {
         return;
       }
       // The second pass covers a commit that the primary's table showed before its GTIDs did.
@@ -176,12 +177,15 @@ final class ReplicaRewind implements AutoCloseable {
    * Returns false if the node is empty or applies nothing, or if its GTIDs would not show what it
    * lacks.
    */
-  private boolean followPrimary(long term) throws IOException {
+  private boolean followPrimary(long term, boolean hasRows) throws IOException {
     ReplicationState replication = queryReplication();
     // A failover tool's primaries share one MariaDB domain, in which a node that is ahead skips.
-    boolean ambiguous =
+    boolean sharesDomain =
         flavor instanceof MariadbFlavor
-            && request.node().plan().settings().failover().hasCommandManager()
+            && request.node().plan().settings().failover().hasCommandManager();
+    // An errant row can make the applier silently skip a row with the same key.
+    boolean ambiguous =
+        (sharesDomain || hasRows)
             && replication.applied().countMissingFrom(awaitCommits(primary)) > 0;
     if (ambiguous
         || replication.applied().countTransactions() == 0

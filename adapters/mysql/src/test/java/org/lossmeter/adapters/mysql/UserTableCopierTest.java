@@ -29,6 +29,7 @@ import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.Polling;
 import org.lossmeter.recording.observation.RestoreObservation;
 
@@ -249,6 +250,48 @@ class UserTableCopierTest {
 
     MysqlStatements.executeStatements(cluster, NODE_2, "SET sql_log_bin = 0", "DROP TABLE orders");
     assertThat(restoreAndListDamage()).containsExactly(2L);
+  }
+
+  @Test
+  void errantRowThatCollidesWithAnIgnoredInsertIsNoDamage(@TempDir Path directory)
+      throws IOException {
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            "applications: {shop: {command: [cat], read: 'SELECT 5, id FROM orders', setup: ['CREATE TABLE IF NOT EXISTS orders (id INT, row_key INT PRIMARY KEY)']}}");
+    cluster.startConfiguredCluster(
+        directory,
+        localFile,
+        "mariadb",
+        "database.nodes=2",
+        "database.settings.binlog_format=MIXED",
+        "fault.type=none",
+        "replication.mode=async",
+        "load.application=shop");
+    MysqlStatements.executeStatements(cluster, NODE_1, "INSERT INTO orders VALUES (1, 1)");
+    assertThat(restoreAndListDamage()).isEmpty();
+    String errantDomain = "SET gtid_domain_id = 4000";
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "STOP REPLICA", errantDomain, "INSERT INTO orders VALUES (2, 2)");
+    MysqlStatements.executeStatements(cluster, NODE_1, "INSERT IGNORE INTO orders VALUES (3, 2)");
+
+    assertThat(restoreAndListDamage()).as("a node that has only diverged").isEmpty();
+    assertThat(MysqlStatements.queryText(cluster, NODE_2, "SELECT SUM(id) FROM orders"))
+        .isEqualTo("4");
+
+    MysqlStatements.executeStatements(
+        cluster,
+        NODE_2,
+        "STOP REPLICA",
+        errantDomain,
+        "INSERT INTO orders VALUES (4, 4)",
+        "SET sql_log_bin = 0",
+        "DELETE FROM orders WHERE id = 1");
+    List<Long> damage = restoreAndListDamage();
+    KnownIssue.expectFailure(
+        "diverged-node-hides-application-damage",
+        "rows that the diverged node lost",
+        () -> assertThat(damage).as("rows that the diverged node lost").containsExactly(1L));
   }
 
   @Test
