@@ -102,6 +102,7 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
         node,
         STATUS_TIMEOUT,
         session -> {
+          session.executeStatement(LoadSessions.LOCK_ACTIVITY);
           NodeStatus status =
               NodeStatus.ofRole(
                   node,

@@ -27,6 +27,13 @@ final class LoadSessions {
   /** Keeps a reader of the variables from seeing the temporary wait point. */
   static final String LOCK_WAIT_POINT = "DO GET_LOCK('lossmeter.wait_point', 3)";
 
+  /** Tells the sessions of an attempt's load and polls from those of other clients. */
+  static final String LOCK_ACTIVITY =
+      "DO GET_LOCK(CONCAT('lossmeter.activity.', CONNECTION_ID()), 0)";
+
+  /** The process list's condition for a session that has run {@link #LOCK_ACTIVITY}. */
+  static final String HOLDS_ACTIVITY_LOCK = "IS_USED_LOCK(CONCAT('lossmeter.activity.', id)) = id";
+
   static final String UNLOCK_WAIT_POINT = "DO RELEASE_LOCK('lossmeter.wait_point')";
 
   /**
@@ -58,6 +65,7 @@ final class LoadSessions {
         .equals("1")) {
       throw new SQLException("cannot take the load session's lock for " + table.name());
     }
+    session.executeStatement(LOCK_ACTIVITY);
   }
 
   /**

@@ -225,14 +225,21 @@ abstract class MysqlFamilyAdapter
 
   @Override
   public boolean isNodeInUse(AdapterContext context, String node) throws IOException {
-    return hasRecentActivity(context, node, MAX_IDLE_TIME);
+    return hasActiveSession(context, node, MAX_IDLE_TIME, "TRUE");
   }
 
   @Override
   public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
       throws IOException {
+    return hasActiveSession(context, node, maxIdleTime, LoadSessions.HOLDS_ACTIVITY_LOCK);
+  }
+
+  private static boolean hasActiveSession(
+      AdapterContext context, String node, Duration maxIdleTime, String condition)
+      throws IOException {
     String sql =
-        "SELECT id FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND db = ? AND time < ?";
+        "SELECT id FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND db = ? AND time < ? AND "
+            + condition;
     try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forReads(context))) {
       return pool.runQuery(
           node,
