@@ -27,7 +27,6 @@ public record Application(
     String name, String directory, List<String> command, List<String> setup, String read) {
   private static final int MAX_STATEMENT_COUNT = 1_000;
   private static final Pattern QUERY = Pattern.compile("(?i)(SELECT|WITH)\\s[^;]*;?");
-  private static final Pattern OUTPUT_NAME = Pattern.compile(".*\\.(log|out|err|pid|acks)");
 
   /** {@code commandReader} converts the list of the program and its arguments. */
   static Application readApplication(
@@ -81,7 +80,7 @@ public record Application(
       for (String argument : command) {
         String path = argument.replaceFirst("^-[\\w-]+=", "");
         File file = new File(path.startsWith("/") ? path : directory + "/" + path);
-        if (file.isFile() && (file.canExecute() || !OUTPUT_NAME.matcher(path).matches())) {
+        if (file.isFile() && (file.canExecute() || !ProgramFiles.isOutputName(file.getName()))) {
           files.add(file.toPath());
           words.add(
               argument.substring(0, argument.length() - path.length())

@@ -33,6 +33,12 @@ public final class ProgramFiles {
               + MODULE_EXTENSIONS
               + "|(ba)?sh|jar|dll|sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)");
 
+  private static final Pattern OUTPUT_NAME =
+      Pattern.compile(
+          "(?i).*\\.(log|out|err|pid|acks)"
+              + "|(.*[^a-z])?(acks?|acked|acknowledged|out|output|results?|history)([^a-z].*)?"
+              + "\\.(txt|[ct]sv|jsonl?|ndjson|xml)");
+
   /** The operating system's files differ between machines, and change with its updates. */
   private static final Pattern SYSTEM_PATH =
       Pattern.compile("(/usr)?/(s?bin|lib\\w*|share)/.*|/(proc|sys|dev)/.*");
@@ -95,7 +101,14 @@ public final class ProgramFiles {
     return !SYSTEM_PATH.matcher(file.toString()).matches()
         && Files.isRegularFile(file)
         && Files.isReadable(file)
-        && (Files.isExecutable(file) || INPUT_NAME.matcher(file.toString()).matches());
+        && (Files.isExecutable(file)
+            || (INPUT_NAME.matcher(file.toString()).matches()
+                && !isOutputName(String.valueOf(file.getFileName()))));
+  }
+
+  /** Returns whether {@code fileName} marks a file that a program writes. */
+  static boolean isOutputName(String fileName) {
+    return OUTPUT_NAME.matcher(fileName).matches();
   }
 
   /** Returns the text of {@code file} without its comment lines, or nothing if it is no script. */

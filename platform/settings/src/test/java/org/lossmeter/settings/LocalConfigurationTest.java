@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 
 class LocalConfigurationTest {
@@ -29,6 +30,7 @@ class LocalConfigurationTest {
           sh, app.sh                 | app.sh
           sh, payments               | payments
           sh, app.sh, --file=options | options
+          sh, app.sh, backs.txt      | backs.txt
           sh, -c, 'exec sh app.sh'   | app.sh
           sh, app.sh                 | pool.conf
           sh, app.py                 | store/pool.py
@@ -38,24 +40,43 @@ class LocalConfigurationTest {
       throws IOException {
     Application application =
         loadText(
-                "applications: {a: {command: [%s, acks.log], read: 'SELECT 1, 2'}}"
+                "applications: {a: {command: [%s, acks.log, acks.txt, --file=run-output.csv], read: 'SELECT 1, 2'}}"
                     .formatted(command))
             .applications()
             .get("a");
     Files.createDirectory(directory.resolve("store"));
     Files.writeString(directory.resolve(input), "true");
     Files.writeString(
-        directory.resolve("app.sh"), ". $(dirname $0)/pool.conf >>acks.txt\n# notes.ini");
+        directory.resolve("app.sh"),
+        ". $(dirname $0)/pool.conf >>acks.json 2>errors.txt\n# notes.ini");
     Files.writeString(directory.resolve("app.py"), "from store.pool import connect");
     String digest = application.computeDigest(application.hashCommand());
     application.checkProgram();
 
-    for (String name : List.of("acks.log", "acks.txt", "notes.ini")) {
+    for (String name :
+        List.of("acks.log", "acks.txt", "run-output.csv", "acks.json", "errors.txt", "notes.ini")) {
       Files.writeString(directory.resolve(name), "11 1");
     }
     assertThat(application.computeDigest(application.hashCommand())).isEqualTo(digest);
     Files.writeString(directory.resolve(input), "false");
     assertThat(application.computeDigest(application.hashCommand())).isNotEqualTo(digest);
+  }
+
+  @Test
+  void applicationsDigestOmitsAnOutputOfAnyName() throws IOException {
+    Application application =
+        loadText("applications: {a: {command: [tee, payments.csv], read: 'SELECT 1, 2'}}")
+            .applications()
+            .get("a");
+    List<String> before = application.hashCommand();
+
+    Files.writeString(directory.resolve("payments.csv"), "11,1");
+
+    List<String> after = application.hashCommand();
+    KnownIssue.expectFailure(
+        "application-output-changes-version",
+        "the hashed command",
+        () -> assertThat(after).as("the hashed command").isEqualTo(before));
   }
 
   @Test
