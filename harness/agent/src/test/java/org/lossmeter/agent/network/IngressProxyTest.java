@@ -2,6 +2,8 @@ package org.lossmeter.agent.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -10,15 +12,20 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.network.LinkControl;
+import org.lossmeter.network.LinkRule;
 import org.lossmeter.network.LinkTable;
 import org.lossmeter.network.LoopbackPlans;
 import org.lossmeter.settings.AttemptPlan;
@@ -102,6 +109,37 @@ class IngressProxyTest {
       powered = false;
 
       assertHeldUntilThePowerReturns(server, replica);
+    }
+  }
+
+  /** A local replica's proxy would hold these bytes, because it reads the flag at each delivery. */
+  @Test
+  void remoteReplicaGetsNoDelayedByteAfterTheFlag() throws IOException {
+    LinkControl links = otherMachine.getLinkControl();
+    try (Socket replica = openSocket(plan.resolveRoute(REPLICA, PRIMARY));
+        Socket server = listener.accept()) {
+      assertDelivered(server, replica);
+      links
+          .addRule(
+              new LinkRule(
+                  "delay",
+                  Set.of(PRIMARY),
+                  Set.of(REPLICA),
+                  LinkRule.Kind.DELAY,
+                  Duration.ofSeconds(1)))
+          .join();
+      server.getOutputStream().write(2);
+      await()
+          .until(
+              () -> links.listCounts("delay").join().stream().anyMatch(link -> link.count() > 0));
+
+      powered = false;
+
+      Throwable timeout = catchThrowable(replica.getInputStream()::read);
+      KnownIssue.expectFailure(
+          "delayed-bytes-outlast-remote-cut",
+          "not to be null",
+          () -> assertThat(timeout).isNotNull());
     }
   }
 
