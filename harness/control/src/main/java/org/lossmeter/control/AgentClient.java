@@ -183,6 +183,7 @@ public final class AgentClient implements AutoCloseable {
   }
 
   /** The stream holds one chunk at a time, and need not be closed. */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes only an Enumeration.
   private InputStream openFile(String attemptId, FileArea area, String name) {
     return new SequenceInputStream(
         new Enumeration<InputStream>() {
