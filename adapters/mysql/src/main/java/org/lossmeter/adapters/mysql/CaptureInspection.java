@@ -26,8 +26,7 @@ record CaptureInspection(
       Pattern.compile("rpl_semi_sync_(source|master)_enabled = \"ON\"");
 
   /** A server reports no origin for these, so its files may have lost one without a trace. */
-  private static final List<String> UNTRACKED_NAMES =
-      List.of("log_bin", "init_rpl_role", "replica_parallel_mode");
+  private static final List<String> UNTRACKED_NAMES = List.of("log_bin", "init_rpl_role");
 
   private static boolean hasSourceFlag(ClusterCapture.Node node) {
     return node.server().stream().anyMatch(ENABLED_SOURCE_FLAG.asMatchPredicate());

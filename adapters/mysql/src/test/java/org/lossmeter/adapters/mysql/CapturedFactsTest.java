@@ -165,10 +165,13 @@ class CapturedFactsTest {
   @Test
   void removedOptionWithoutAnOriginRulesOutAYes() throws IOException {
     primary.status.put("Rpl_status", "IDLE_SLAVE");
+    // A server runs this default, although its --help prints another.
+    primary.setVariable("slave_parallel_mode", "optimistic", "COMPILE-TIME");
 
     assertThat(listRequirements(inspectWithFile(FILE.replace("log_bin", ""), "")))
         .hasSize(3)
         .allMatch(text -> text.contains("log_bin from \"ON\" to \"OFF\""))
+        .noneMatch(text -> text.contains("parallel_mode"))
         .first()
         .asString()
         .contains("init_rpl_role from \"SLAVE\" to \"MASTER\"");
