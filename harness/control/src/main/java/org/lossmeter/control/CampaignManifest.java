@@ -101,6 +101,12 @@ public record CampaignManifest(
           calibration || other.calibration);
     }
 
+    /** Lets anything prevail that the campaign's own coordinator collects. */
+    public Finding markUncollected() {
+      return new Finding(
+          trialId, severity, lostCount, /* revision= */ -1, fingerprintDigest, calibration);
+    }
+
     public boolean hasUnresolvedRound() {
       return severity == Severity.UNRESOLVED && !calibration;
     }

@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +22,11 @@ public final class CampaignManifestStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CampaignManifestStore.class);
   private static final String SUFFIX = ".json";
 
+  private final Path dataDirectory;
   private final Path directory;
 
   public CampaignManifestStore(Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
     directory = dataDirectory.resolve("campaigns");
   }
 
@@ -77,7 +81,7 @@ public final class CampaignManifestStore {
   /** Returns each file's manifest by the ID in its name, or empty if it is damaged. */
   private Map<String, Optional<CampaignManifest>> readAll() throws IOException {
     Map<String, Optional<CampaignManifest>> manifests = new TreeMap<>();
-    if (!Files.isDirectory(directory)) {
+    if (!Files.isDirectory(dataDirectory)) {
       return manifests;
     }
     // Unlike a walk, this tolerates the temporary files of a concurrent writer.
@@ -89,6 +93,9 @@ public final class CampaignManifestStore {
           manifests.put(name.substring(0, name.length() - SUFFIX.length()), manifest);
         }
       }
+    } catch (NoSuchFileException | NotDirectoryException absent) {
+      // Any other failure may hide manifests.
+      return Map.of();
     }
     return manifests;
   }

@@ -194,7 +194,17 @@ final class EarlierCampaigns {
         collected &= summary.isPresent();
       }
     }
-    return findings.describeCampaign(manifest, collected && !findings.exceedsManifest(manifest));
+    boolean hasNewFinding = findings.exceedsManifest(manifest);
+    if (hasNewFinding && manifest.open() && !copies.isEmpty()) {
+      // No coordinator has stored this finding, and it must outlast the agents too.
+      CampaignManifest extended = findings.copyTo(manifest);
+      Map<String, Finding> added = new TreeMap<>(extended.findings());
+      added.keySet().removeAll(manifest.findings().keySet());
+      added.replaceAll((attemptId, finding) -> finding.markUncollected());
+      StateDirectory.tryMergeManifest(
+          extended.withFindings(added).withGeneration(0).withSequenceNumber(0));
+    }
+    return findings.describeCampaign(manifest, collected && !hasNewFinding);
   }
 
   /** Returns whether the agents may hold evidence that the campaign's coordinators never saw. */

@@ -92,18 +92,19 @@ public final class KnownFindings {
     boolean lacksAcks =
         lostCount > 0 || rounds.stream().anyMatch(round -> round.acknowledgedLogOnly() > 0);
     boolean underTest = trial.expectation() == Expectation.ZERO_LOSS;
+    // The attempt's result has the same segments, and knows its servers and why it ended, so it
+    // must prevail.
+    int revision = segmentCount - 1;
     if (lacksAcks && underTest) {
-      addMissingAcks(trial, attemptId, lostCount, segmentCount);
+      addMissingAcks(trial, attemptId, lostCount, revision);
     } else if (lacksAcks && trial.expectation() == Expectation.LOSS) {
-      addRunningFinding(trial, attemptId, CampaignManifest.Severity.NONE, lostCount, segmentCount);
+      addRunningFinding(trial, attemptId, CampaignManifest.Severity.NONE, lostCount, revision);
     } else if (underTest
         && !findings.containsKey(attemptId)
         && rounds.stream()
             .anyMatch(
                 round -> round.finished() && SampleRules.staysUnresolved(round, machineMayFail))) {
-      // The attempt's result has the same segments and knows why it ended, so it must prevail.
-      addRunningFinding(
-          trial, attemptId, CampaignManifest.Severity.UNRESOLVED, 0, segmentCount - 1);
+      addRunningFinding(trial, attemptId, CampaignManifest.Severity.UNRESOLVED, 0, revision);
     }
   }
 

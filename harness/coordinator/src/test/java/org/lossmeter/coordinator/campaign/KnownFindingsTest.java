@@ -65,6 +65,17 @@ class KnownFindingsTest {
     assertThat(describeManifest().unresolved()).isEmpty();
   }
 
+  @Test
+  void resultsFingerprintPrevailsInEitherOrderOfTheMerge() {
+    addRound("safe", new LossBounds(7, 7), List.of(), false);
+    CampaignManifest.Finding running = findings.getFindings().get("safe");
+    CampaignManifest.Finding result =
+        new CampaignManifest.Finding(
+            running.trialId(), running.severity(), 7, /* revision= */ 1, "with servers", false);
+
+    assertThat(List.of(result.mergeWith(running), running.mergeWith(result))).containsOnly(result);
+  }
+
   @ParameterizedTest
   @CsvSource({"true,false,1", "true,true,0", "false,false,0"})
   void findingWithoutAFingerprintCountsUnlessItIsACalibrationsOrOfVersion030(

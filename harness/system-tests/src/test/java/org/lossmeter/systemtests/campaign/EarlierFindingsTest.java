@@ -80,6 +80,23 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void lossThatNoCoordinatorCollectedOutlastsTheAgents() throws Exception {
+    fixture.writeCampaign(1, 2, LOAD);
+    LossmeterProcess monday = startNamedCampaign("monday", "monday");
+    SimulatedController controller = awaitNextController();
+    monday.killProcess();
+    controller.publishRound(1, 7, controller.getPlan().getAgents());
+    fleet.restartAgents(/* keepFiles= */ true);
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanCampaign("tuesday", 5);
+
+    fleet.restartAgents(/* keepFiles= */ false);
+    runCleanCampaign("wednesday", 5);
+
+    assertThat(listKnownLosses("wednesday")).containsExactly(7L);
+  }
+
+  @Test
   void unresolvedRoundCountsAgainstTheSameSystemUnlessItIsExcluded() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     runUnresolvedCampaign();
