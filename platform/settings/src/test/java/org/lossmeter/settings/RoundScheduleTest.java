@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.common.KnownIssue;
 
 class RoundScheduleTest {
   @ParameterizedTest
@@ -56,6 +57,18 @@ class RoundScheduleTest {
     long maxCount = createScheduleOfEightSteps(1_000).estimateMaxCount();
 
     assertThat(maxCount).isGreaterThanOrEqualTo(120);
+  }
+
+  @Test
+  void writeCountCoversASingleRoundThatOutlastsTheLoad() {
+    RoundSchedule schedule =
+        new RoundSchedule(
+            loadOverrides("load.rate=60000", "fault.type=split-brain", "fault.duration=1h"));
+
+    KnownIssue.expectFailure(
+        "single-round-disk-estimate",
+        "to be greater than",
+        () -> assertThat(schedule.estimateWriteCount()).isGreaterThan(60_000L * 3_600));
   }
 
   private static RoundSchedule createScheduleOfEightSteps(int workerCount) {

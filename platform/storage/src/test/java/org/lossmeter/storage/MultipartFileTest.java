@@ -2,7 +2,9 @@ package org.lossmeter.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.KnownIssue;
 
 class MultipartFileTest {
   private static final int PART_BYTES = 4;
@@ -94,6 +97,21 @@ class MultipartFileTest {
       appendBytewise(file, new byte[] {2, 3, 4, 5});
 
       assertThat(readContent(file)).containsExactly(1, 2, 3, 4, 5);
+    }
+  }
+
+  @Test
+  void descriptorCountDoesNotGrowWithTheLength() throws IOException {
+    UnixOperatingSystemMXBean system =
+        (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long initialCount = system.getOpenFileDescriptorCount();
+    try (StorageFile file = openFile()) {
+      appendBytewise(file, new byte[200 * PART_BYTES]);
+      file.sync();
+      long addedCount = system.getOpenFileDescriptorCount() - initialCount;
+
+      KnownIssue.expectFailure(
+          "open-file-requirement", "to be less than", () -> assertThat(addedCount).isLessThan(100));
     }
   }
 
