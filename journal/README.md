@@ -151,6 +151,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 ## Checking lossmeter itself
 
+- [Findings against failures of the harness, on real processes](failure-sweep.md)
 - [An oracle that shares nothing with the count](oracle.md)
 - [An oracle that cannot share the product's mistakes](independent-oracle.md)
 - [The oracle at full size](oracle-at-full-size.md)
