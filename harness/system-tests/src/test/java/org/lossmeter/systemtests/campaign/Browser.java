@@ -25,6 +25,7 @@ import org.lossmeter.common.Json;
 final class Browser implements AutoCloseable {
   private static final Pattern STARTED_LINE =
       Pattern.compile("started successfully on port (\\d+)");
+  private static final int MAX_START_COUNT = 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final HttpClient client =
@@ -43,6 +44,11 @@ final class Browser implements AutoCloseable {
             .splitAsStream(System.getenv("PATH"))
             .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromedriver"))),
         "chromedriver is not on PATH");
+    return startDriver(directory, width, height, MAX_START_COUNT);
+  }
+
+  private static Browser startDriver(Path directory, int width, int height, int remainingStartCount)
+      throws Exception {
     Path logFile = Files.createTempFile(directory, "chromedriver", ".log");
     ProcessBuilder builder = new ProcessBuilder("chromedriver", "--port=0");
     // A killed browser leaves its temporary files behind.
@@ -50,10 +56,20 @@ final class Browser implements AutoCloseable {
     Browser browser =
         new Browser(builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start());
     try {
-      Matcher started =
-          await()
-              .atMost(TIMEOUT)
-              .until(() -> STARTED_LINE.matcher(Files.readString(logFile)), Matcher::find);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  !browser.driver.isAlive()
+                      || STARTED_LINE.matcher(Files.readString(logFile)).find());
+      String log = Files.readString(logFile);
+      // The driver takes a free IPv6 port, and exits if another process has that number on IPv4.
+      if (log.contains("IPv4 port not available") && remainingStartCount > 1) {
+        browser.close();
+        return startDriver(directory, width, height, remainingStartCount - 1);
+      }
+      Matcher started = STARTED_LINE.matcher(log);
+      assertThat(started.find()).as("%s", log).isTrue();
       browser.sessionUrl = "http://127.0.0.1:" + started.group(1) + "/session";
       browser.sessionUrl +=
           "/"
