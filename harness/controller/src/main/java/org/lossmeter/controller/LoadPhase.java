@@ -49,8 +49,8 @@ final class LoadPhase {
       TrialSettings settings, Report report, List<RoundReport> rounds, LoadObservation totalLoad) {}
 
   /**
-   * {@code processListener} gets a report when the load starts, and after an early end of the
-   * rounds.
+   * {@code processListener} gets a report when the load starts, and when the rounds end early or
+   * without a fault.
    */
   LoadPhase(
       TrialContext context,
@@ -179,7 +179,7 @@ final class LoadPhase {
         .runRounds(new RoundSchedule(loadStart.getSettings()), originMillis, this::awaitLoadEnd)
         .thenCompose(
             end -> {
-              if (end.earlyEnd() != null) {
+              if (end.earlyEnd() != null || !rounds.hasFaultBegun()) {
                 processListener.accept(context.processMonitor().getReport());
               }
               harnessFaults.cancelPendingFaults();

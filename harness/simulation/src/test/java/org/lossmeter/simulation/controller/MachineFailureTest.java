@@ -58,6 +58,25 @@ class MachineFailureTest {
     assertThat(trial.simulator.getNowMillis()).isLessThan(latestEndMillis);
   }
 
+  /** The rounds end between the periodic polls at 0 and 10 s. */
+  @ParameterizedTest
+  @CsvSource({"VOLUME_FAILED,VOLUME_FAILED", "DISK_FULL,DISK_FULL", "AGENT_RESTARTED,AGENT_LOST"})
+  void failedMachineThatDegradesTheFirstRoundEndsTheAttempt(
+      UnplannedFault.Kind kind, Invalidity.Cause expectedCause) {
+    FakeTrial brief = new FakeTrial("fault.at=5s");
+    brief.runAt(
+        1_000,
+        () -> {
+          brief.agent.machineFault = kind;
+          brief.cluster.replicationFailure = new IOException("database-2 is unreachable");
+        });
+
+    Invalidity abort = brief.runToAbort();
+
+    assertThat(abort.cause()).isEqualTo(expectedCause);
+    assertThat(abort.beforeFault()).isTrue();
+  }
+
   /** The first poll that times out starts at 20 s. */
   @Test
   void pollsThatTimeOutCountAsSilence() {
