@@ -8,11 +8,20 @@ import java.util.Map;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.process.Commands;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.TrialSettings;
 
 /** Checks the operating system features that every trial needs, whatever its database. */
 public final class MachineRequirements {
-  /** A database node holds about 85 descriptors for jars, data files, selectors and peer links. */
-  private static final int BASE_DESCRIPTOR_COUNT = 128;
+  /**
+   * A database node holds about 130 descriptors for jars, data files, selectors, links and reads.
+   */
+  private static final int NODE_DESCRIPTOR_COUNT = 192;
+
+  /** An agent holds up to 200 descriptors for jars, selectors, reads and the links of 7 nodes. */
+  private static final int AGENT_DESCRIPTOR_COUNT = 320;
+
+  /** An agent's pipes and sockets for each process that it starts. */
+  private static final int DESCRIPTORS_PER_PROCESS = 8;
 
   private MachineRequirements() {}
 
@@ -32,12 +41,16 @@ public final class MachineRequirements {
   }
 
   /**
-   * Throws a {@link UsageException} unless a child process, which inherits this process's open file
-   * limit, can accept every client connection of {@code load}.
+   * Throws a {@link UsageException} unless this process's open file limit, which its children
+   * inherit, suffices for a database node and for the agent of one trial.
    */
-  public static void checkOpenFileLimit(LoadSettings load) {
-    long requiredCount =
-        (load.clients() - 1L) / load.clientsPerConnection() + 1 + BASE_DESCRIPTOR_COUNT;
+  public static void checkOpenFileLimit(TrialSettings settings) {
+    LoadSettings load = settings.load();
+    long nodeCount =
+        (load.clients() - 1L) / load.clientsPerConnection() + 1 + NODE_DESCRIPTOR_COUNT;
+    int processCount = settings.listProcesses().size();
+    long agentCount = AGENT_DESCRIPTOR_COUNT + (long) DESCRIPTORS_PER_PROCESS * processCount;
+    long requiredCount = Math.max(nodeCount, agentCount);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         && system.getMaxFileDescriptorCount() < requiredCount) {
       throw new UsageException(
@@ -45,9 +58,11 @@ public final class MachineRequirements {
               + system.getMaxFileDescriptorCount()
               + "; expected at least "
               + requiredCount
-              + " for load.clients="
-              + load.clients()
-              + ". Raise ulimit -n or load.clients_per_connection");
+              + (nodeCount >= agentCount
+                  ? " for load.clients="
+                      + load.clients()
+                      + ". Raise ulimit -n or load.clients_per_connection"
+                  : " for " + processCount + " processes. Raise ulimit -n"));
     }
   }
 }

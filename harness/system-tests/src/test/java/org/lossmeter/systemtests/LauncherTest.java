@@ -138,7 +138,7 @@ class LauncherTest {
             echo "exit code $?"
             """);
 
-    assertThat(output).contains("open file limit is 1024; expected at least 2128", "exit code 2");
+    assertThat(output).contains("open file limit is 1024; expected at least 2192", "exit code 2");
   }
 
   @Test

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file whose parts are stored as {@code name} and {@code name.<offset>}. Appends change only the
- * last part, so older ranges keep their {@linkplain #readVersion version}.
+ * last part, so older ranges keep their {@linkplain #readVersion version}. Only the last part, and
+ * those filled since the last sync, hold a descriptor.
  */
 public final class MultipartFile implements StorageFile {
   public static final int DEFAULT_PART_BYTES = 32 << 20;
@@ -39,6 +40,7 @@ public final class MultipartFile implements StorageFile {
     openPart(names.isEmpty() ? 0 : names.firstKey());
     for (Map.Entry<Long, String> part : names.tailMap(getStartOffset(), false).entrySet()) {
       if (part.getKey() == getLength()) {
+        parts.lastEntry().getValue().releaseDescriptor();
         openPart(part.getKey());
       } else {
         storage.deleteFile(part.getValue());
@@ -184,6 +186,7 @@ public final class MultipartFile implements StorageFile {
       if (!part.isSynced()) {
         part.sync();
       }
+      part.releaseDescriptor();
     }
   }
 

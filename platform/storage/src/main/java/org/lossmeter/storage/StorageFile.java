@@ -29,6 +29,12 @@ public interface StorageFile extends Closeable {
   /** Makes every byte appended before this call durable. */
   void sync() throws IOException;
 
+  /**
+   * Closes the descriptor of a file that is rarely used. The file stays usable, and each later read
+   * opens it by its name. Must not overlap an append.
+   */
+  default void releaseDescriptor() throws IOException {}
+
   /** Shortens the file durably. */
   void truncate(long length) throws IOException;
 }

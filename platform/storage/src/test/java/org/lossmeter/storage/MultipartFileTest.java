@@ -11,9 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.lossmeter.common.KnownIssue;
 
 class MultipartFileTest {
   private static final int PART_BYTES = 4;
@@ -108,10 +108,33 @@ class MultipartFileTest {
     try (StorageFile file = openFile()) {
       appendBytewise(file, new byte[200 * PART_BYTES]);
       file.sync();
-      long addedCount = system.getOpenFileDescriptorCount() - initialCount;
+      assertThat(system.getOpenFileDescriptorCount() - initialCount).isLessThan(100);
+    }
+    try (StorageFile file = openFile()) {
+      assertThat(readContent(file)).hasSize(200 * PART_BYTES);
+      assertThat(system.getOpenFileDescriptorCount() - initialCount).isLessThan(100);
+    }
+  }
 
-      KnownIssue.expectFailure(
-          "open-file-requirement", "to be less than", () -> assertThat(addedCount).isLessThan(100));
+  @Test
+  void readsSucceedWhileAnotherThreadReleasesDescriptors() throws Exception {
+    try (StorageFile file = openFile()) {
+      file.append(ByteBuffer.allocate(PART_BYTES));
+      FutureTask<Boolean> writer =
+          new FutureTask<>(
+              () -> {
+                for (int index = 0; index < 50; index++) {
+                  file.append(ByteBuffer.allocate(PART_BYTES));
+                  file.sync();
+                }
+                return true;
+              });
+      new Thread(writer).start();
+      while (!writer.isDone()) {
+        long position = Math.max(0, file.getLength() - 2 * PART_BYTES);
+        assertThat(file.read(ByteBuffer.allocate(PART_BYTES), position)).isEqualTo(PART_BYTES);
+      }
+      assertThat(writer.get()).isTrue();
     }
   }
 

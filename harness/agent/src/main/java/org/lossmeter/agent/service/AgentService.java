@@ -151,7 +151,7 @@ public final class AgentService implements AgentApi {
                     + " entries; expected at most "
                     + MAX_PORT_COUNT);
           }
-          MachineRequirements.checkOpenFileLimit(settings.load());
+          MachineRequirements.checkOpenFileLimit(settings);
           NamespaceBackend.checkMachine(settings);
           Adapters.checkMachine(
               settings, LocalConfiguration.load(options.localConfigurationFile()));

@@ -38,7 +38,7 @@ public final class Preflight {
       Adapters.validateSettings(settings);
       if (options.isLocal()) {
         configuration.findCluster(settings);
-        MachineRequirements.checkOpenFileLimit(settings.load());
+        MachineRequirements.checkOpenFileLimit(settings);
         NamespaceBackend.checkMachine(settings);
         Adapters.checkMachine(settings, configuration);
         checkHooks(settings, configuration);
