@@ -28,10 +28,19 @@ public final class LinkTable implements LinkControl {
   private final List<LinkRule> rules = new CopyOnWriteArrayList<>();
   private final Map<CounterKey, AtomicLong> affectedCounts = new ConcurrentHashMap<>();
   private final Map<LinkHandler, EventLoop> handlers = new ConcurrentHashMap<>();
+  private final QueueBudget budget;
   private @Nullable EventLoop proxyLoop;
   private volatile BiPredicate<String, String> linkHasPower = (sender, receiver) -> true;
 
   private record CounterKey(String ruleId, String sender, String receiver) {}
+
+  public LinkTable() {
+    this(QueueBudget.PROCESS);
+  }
+
+  LinkTable(QueueBudget budget) {
+    this.budget = budget;
+  }
 
   /**
    * Makes later connections hold every byte from a process for which {@code hasPower} is false.
@@ -66,7 +75,8 @@ public final class LinkTable implements LinkControl {
    */
   void attachChannel(Channel channel, String self, String peer, Duration latency) {
     LinkHandler handler =
-        new LinkHandler(channel, self, peer, latency, this::computeImpairment, linkHasPower);
+        new LinkHandler(
+            channel, self, peer, latency, this::computeImpairment, linkHasPower, budget);
     // Registered before the handler first reads the rules, so it misses no concurrent change.
     handlers.put(handler, channel.eventLoop());
     channel.closeFuture().addListener(closed -> handlers.remove(handler));

@@ -19,6 +19,7 @@ import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.adapters.ClientTls;
 import org.lossmeter.adapters.NodeResolver;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.settings.TrialSettings;
@@ -49,7 +50,7 @@ final class SqlWriteConnection implements WriteConnection {
   private final WriteListener listener;
 
   /** Guarded by {@code this}. */
-  private final WriteQueue queue = new WriteQueue();
+  private final WriteQueue queue = new WriteQueue(QueueBudget.PROCESS);
 
   /** Whether no further statement may start. Guarded by {@code this}. */
   private boolean ending;
@@ -89,7 +90,9 @@ final class SqlWriteConnection implements WriteConnection {
 
   @Override
   public synchronized void send(byte[] key, int keyLength, byte[] value, int valueLength) {
-    queue.addWrite(key, keyLength, value, valueLength);
+    if (!ending) {
+      queue.addWrite(key, keyLength, value, valueLength);
+    }
   }
 
   @Override
@@ -149,6 +152,7 @@ final class SqlWriteConnection implements WriteConnection {
   private synchronized boolean stopSending() {
     boolean wasSending = !ending;
     ending = true;
+    queue.discardWrites();
     notifyAll();
     if (directCommits != null) {
       directCommits.stopCommits();

@@ -13,6 +13,7 @@ import org.lossmeter.common.EventKinds;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.worker.AckObserver;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -29,6 +30,10 @@ public final class ApplicationLoad {
   /** Bounds a tick's work for a program that floods its output. */
   private static final int MAX_OUTPUTS_PER_TICK = 1_000;
 
+  /** The heap of one entry of {@link PendingWrites}. */
+  private static final int PENDING_WRITE_BYTES = 96;
+
+  private final QueueBudget.Account memory;
   private final LoadSettings load;
   private final Program program;
   private final ClientJournal journal;
@@ -54,7 +59,9 @@ public final class ApplicationLoad {
       int[] clientIds,
       ClientJournal journal,
       MarkFile markFile,
-      AckObserver.Listener events) {
+      AckObserver.Listener events,
+      QueueBudget budget) {
+    this.memory = budget.openAccount();
     this.load = load;
     this.program = program;
     this.journal = journal;
@@ -81,15 +88,20 @@ public final class ApplicationLoad {
 
   /**
    * Gives each slot that is due to the next client in turn. It drops the slots before {@code
-   * oldestMicros}, and those without a reservation.
+   * oldestMicros}, those without a reservation, and those for which the {@link QueueBudget} is
+   * exhausted.
    */
   public void sendDueWrites(long oldestMicros, long elapsedMicros, long nowMicros) {
     slotCount = Math.max(slotCount, countSlots(oldestMicros));
     for (long dueCount = countSlots(elapsedMicros); slotCount < dueCount; slotCount++) {
       Client client = clients.get((int) (slotCount % clients.size()));
-      long sequence = journal.issueSequence(client.journalIndex());
+      long sequence =
+          memory.isExhausted()
+              ? ClientJournal.NOT_RESERVED
+              : journal.issueSequence(client.journalIndex());
       if (sequence != ClientJournal.NOT_RESERVED) {
         markFile.storeMark(client.journalIndex(), sequence);
+        memory.addBytes(PENDING_WRITE_BYTES);
         client.writes().addWrite(sequence, nowMicros);
         program.sendLine("write " + client.id() + " " + sequence);
       }
@@ -114,6 +126,7 @@ public final class ApplicationLoad {
       for (PendingWrites.Write write = client.writes().pollResolved(oldestAllowedMicros);
           write != null;
           write = client.writes().pollResolved(oldestAllowedMicros)) {
+        memory.removeBytes(PENDING_WRITE_BYTES);
         recordOutcome(client, write, nowMicros);
       }
     }

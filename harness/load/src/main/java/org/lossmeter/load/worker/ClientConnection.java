@@ -71,7 +71,7 @@ final class ClientConnection implements WriteListener {
         retryQueue.resendWrites(
             (clientIndex, key, value) -> {
               addWrite(clientIndex, clockMicros.getAsLong());
-              newConnection.send(key, key.length, value, value.length);
+              queueWrite(key, key.length, value, value.length);
             });
         flushWrites();
       }
@@ -85,7 +85,10 @@ final class ClientConnection implements WriteListener {
 
   /** Returns whether the connection can take a write now. */
   boolean isWritable() {
-    return connection != null && isOpen() && connection.isWritable();
+    return connection != null
+        && isOpen()
+        && connection.isWritable()
+        && (retries == null || !retries.isFull());
   }
 
   /** Returns whether the connection can take a write beyond the schedule now. */
@@ -127,6 +130,10 @@ final class ClientConnection implements WriteListener {
           Arrays.copyOf(value, valueLength),
           clockMicros.getAsLong());
     }
+    queueWrite(key, keyLength, value, valueLength);
+  }
+
+  private void queueWrite(byte[] key, int keyLength, byte[] value, int valueLength) {
     Objects.requireNonNull(connection).send(key, keyLength, value, valueLength);
     unflushedBytes += keyLength + valueLength;
     if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.lossmeter.load.stream.ClientJournal;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.history.AckOrigin;
 
@@ -17,6 +18,9 @@ final class RetryQueue {
   /** A write's outcome is the last of these that any of its attempts had. */
   private static final List<Outcome> PRECEDENCE =
       List.of(Outcome.REJECTED, Outcome.UNANSWERED, Outcome.UNCOVERED, Outcome.ACKNOWLEDGED);
+
+  /** The heap of a {@link Write}, its array headers and its queue slots. */
+  private static final int WRITE_OVERHEAD_BYTES = 112;
 
   /** Sends a write again. */
   interface Sender {
@@ -40,24 +44,36 @@ final class RetryQueue {
       this.value = value;
       this.firstSentMicros = firstSentMicros;
     }
+
+    int estimateHeapBytes() {
+      return WRITE_OVERHEAD_BYTES + key.length + value.length;
+    }
   }
 
   private final OutcomeRecorder recorder;
+  private final QueueBudget.Account memory;
   private final long timeoutMicros;
   private final Deque<Write> unrecordedWrites = new ArrayDeque<>();
   private final Deque<Write> inFlightWrites = new ArrayDeque<>();
   private int maxRetryCount;
   private long lastFailureMicros;
 
-  RetryQueue(int maxRetryCount, Duration timeout, OutcomeRecorder recorder) {
+  RetryQueue(int maxRetryCount, Duration timeout, OutcomeRecorder recorder, QueueBudget budget) {
     this.maxRetryCount = maxRetryCount;
     this.timeoutMicros = TimeUnit.MICROSECONDS.convert(timeout);
     this.recorder = recorder;
+    this.memory = budget.openAccount();
+  }
+
+  /** Returns whether the connection must accept no new write. */
+  boolean isFull() {
+    return memory.isExhausted();
   }
 
   /** Takes ownership of the arrays of a write's first attempt. */
   void addWrite(int clientIndex, byte[] key, byte[] value, long nowMicros) {
     Write write = new Write(clientIndex, key, value, nowMicros);
+    memory.addBytes(write.estimateHeapBytes());
     unrecordedWrites.add(write);
     inFlightWrites.add(write);
   }
@@ -117,6 +133,7 @@ final class RetryQueue {
   private void recordOutcomes(long nowMicros) {
     while (!unrecordedWrites.isEmpty() && isFinished(unrecordedWrites.element())) {
       Write write = unrecordedWrites.remove();
+      memory.removeBytes(write.estimateHeapBytes());
       if (write.outcome == Outcome.UNANSWERED && write.stalled) {
         recorder.countStalledWrite();
       }

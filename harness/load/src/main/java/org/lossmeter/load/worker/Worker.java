@@ -31,6 +31,7 @@ import org.lossmeter.load.sample.LoadState;
 import org.lossmeter.load.stream.ClientJournal;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.process.EventLog;
 import org.lossmeter.process.ProcessContext;
 import org.lossmeter.recording.Marker;
@@ -81,7 +82,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       Function<LedgerWriter.Listener, LedgerStream> ledgerFactory,
       LongSupplier clockNanos,
       AckObserver.Listener events,
-      @Nullable Program program)
+      @Nullable Program program,
+      QueueBudget budget)
       throws IOException {
     AttemptPlan plan = configuration.plan();
     LoadSettings load = plan.settings().load();
@@ -119,7 +121,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     this.application =
         program == null
             ? null
-            : new ApplicationLoad(load, program, journalIds, journal, markFile, timedEvents);
+            : new ApplicationLoad(
+                load, program, journalIds, journal, markFile, timedEvents, budget);
     int connectionCount =
         (clientIds.length + load.clientsPerConnection() - 1) / load.clientsPerConnection();
     this.pool =
@@ -128,7 +131,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
             loop,
             plan.settings().describeTopology().listEndpoints(configuration.name()),
             assignment.computeConnectionShares(connectionCount),
-            Stream.generate(() -> new RetryQueue(load.retries(), load.timeout(), recorder))
+            Stream.generate(() -> new RetryQueue(load.retries(), load.timeout(), recorder, budget))
                 .limit(load.retries() > 0 ? connectionCount : 0)
                 .toList(),
             connectionIndex -> cancelsOnTimeout(load, workerNumber, connectionIndex),
@@ -184,7 +187,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
                     () ->
                         eventLog.record(
                             kind, node, details, TimeUnit.MICROSECONDS.toNanos(micros))),
-            program);
+            program,
+            QueueBudget.PROCESS);
     long intervalNanos =
         TickInterval.computeInterval(
                 context.getPlan().settings(), writeClient.getGroupCommitInterval())

@@ -22,15 +22,13 @@ import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.load.application.Program;
 import org.lossmeter.load.stream.StreamNames;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.Outcomes;
-import org.lossmeter.settings.AttemptPlan;
-import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessConfiguration;
-import org.lossmeter.settings.TrialSettings;
 
 /** The worker has the probe clients 1 to 10, and the application's client 11 at 100 writes/s. */
 class ApplicationLoadTest {
@@ -74,20 +72,31 @@ class ApplicationLoadTest {
 
   @BeforeEach
   void startWorker() throws IOException {
-    ProcessConfiguration probesOnly =
-        SimulatedWorker.createConfiguration(directory, 1, "load.timeout=500ms");
-    TrialSettings settings = probesOnly.plan().settings();
-    LoadSettings load =
-        settings
-            .load()
-            .withApplication("payments")
-            .withApplicationClients(1)
-            .withApplicationRate(100);
-    AttemptPlan plan = probesOnly.plan().withSettings(settings.withLoad(load));
-    simulated =
-        new SimulatedWorker(
-            SimulatedWorker.createConfiguration(directory, plan, "worker-1", 1), program);
-    simulated.startLoad();
+    simulated = createWorker(100, QueueBudget.PROCESS);
+  }
+
+  private SimulatedWorker createWorker(int applicationRate, QueueBudget budget) throws IOException {
+    ProcessConfiguration configuration =
+        SimulatedWorker.changeLoad(
+            directory,
+            SimulatedWorker.createConfiguration(directory, 1, "load.timeout=500ms"),
+            load ->
+                load.withApplication("payments")
+                    .withApplicationClients(1)
+                    .withApplicationRate(applicationRate));
+    SimulatedWorker worker = new SimulatedWorker(configuration, program, budget);
+    worker.startLoad();
+    return worker;
+  }
+
+  @Test
+  void sendsNoRequestWhileUnansweredWritesHoldTheMemoryBudget() throws IOException {
+    SimulatedWorker limited = createWorker(10_000, new QueueBudget(96_000));
+    limited.runTicks(TIMEOUT_TICKS - 100);
+    assertThat(program.requests).hasSize(1_001);
+
+    limited.runTicks(300);
+    assertThat(program.requests).hasSize(2_002);
   }
 
   @Test
@@ -188,7 +197,8 @@ class ApplicationLoadTest {
         new SimulatedWorker(
             SimulatedWorker.createConfiguration(
                 directory, simulated.configuration.plan(), "worker-1", 2),
-            program);
+            program,
+            QueueBudget.PROCESS);
     successor.startLoad();
 
     printLines(

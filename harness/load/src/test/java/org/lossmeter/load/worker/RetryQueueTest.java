@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.load.StreamReplay;
 import org.lossmeter.load.stream.ClientJournal;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.OutcomeRange;
 import org.lossmeter.recording.history.AckOrigin;
@@ -23,7 +24,8 @@ class RetryQueueTest {
       new ClientJournal(
           new int[] {1}, new long[] {100}, entry -> replay.acceptEntry("worker-1.1", entry));
   private final OutcomeRecorder recorder = new OutcomeRecorder(journal);
-  private final RetryQueue queue = new RetryQueue(1, Duration.ofSeconds(1), recorder);
+  private final RetryQueue queue =
+      new RetryQueue(1, Duration.ofSeconds(1), recorder, QueueBudget.PROCESS);
 
   @BeforeEach
   void commitReservation() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.load.StreamReplay;
@@ -15,10 +16,13 @@ import org.lossmeter.load.application.Program;
 import org.lossmeter.load.stream.MarkFile;
 import org.lossmeter.load.stream.StreamNames;
 import org.lossmeter.network.LoopbackPlans;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.SettingsLoader;
+import org.lossmeter.settings.TrialSettings;
 
 /** The production worker with a simulated clock, ledger and database, and a real mark file. */
 final class SimulatedWorker {
@@ -34,10 +38,10 @@ final class SimulatedWorker {
   private long nowNanos;
 
   SimulatedWorker(ProcessConfiguration configuration) throws IOException {
-    this(configuration, null);
+    this(configuration, null, QueueBudget.PROCESS);
   }
 
-  SimulatedWorker(ProcessConfiguration configuration, @Nullable Program program)
+  SimulatedWorker(ProcessConfiguration configuration, @Nullable Program program, QueueBudget budget)
       throws IOException {
     this.configuration = configuration;
     timers.freezeTime();
@@ -55,7 +59,8 @@ final class SimulatedWorker {
                 problems.add(details.get("message"));
               }
             },
-            program);
+            program,
+            budget);
   }
 
   /** Describes the only worker of a trial with 10 clients and 1,000 writes/s, unless overridden. */
@@ -79,6 +84,16 @@ final class SimulatedWorker {
         Files.createTempDirectory(directory, "runtime").toString(),
         null,
         null);
+  }
+
+  /** Applies load settings that the built-in database refuses. */
+  static ProcessConfiguration changeLoad(
+      Path directory, ProcessConfiguration configuration, UnaryOperator<LoadSettings> change)
+      throws IOException {
+    TrialSettings settings = configuration.plan().settings();
+    AttemptPlan plan =
+        configuration.plan().withSettings(settings.withLoad(change.apply(settings.load())));
+    return createConfiguration(directory, plan, configuration.name(), configuration.incarnation());
   }
 
   long getNowMillis() {

@@ -4,11 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.lossmeter.network.QueueBudget;
 
 /** The direction from the socket to the handlers of the dialing side. */
 final class InboundQueue extends LinkQueue {
-  InboundQueue(ChannelHandlerContext context, Duration latency, BooleanSupplier senderHasPower) {
-    super(context, latency, senderHasPower);
+  InboundQueue(
+      ChannelHandlerContext context,
+      Duration latency,
+      BooleanSupplier senderHasPower,
+      QueueBudget budget) {
+    super(context, latency, senderHasPower, budget);
   }
 
   @Override

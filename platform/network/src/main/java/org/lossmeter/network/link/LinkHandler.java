@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.network.QueueBudget;
 import org.lossmeter.network.channel.DirectSocket;
 
 /**
@@ -56,7 +57,8 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
       String peer,
       Duration latency,
       BiFunction<String, String, Impairment> impairments,
-      BiPredicate<String, String> hasPower) {
+      BiPredicate<String, String> hasPower,
+      QueueBudget budget) {
     this.self = self;
     this.peer = peer;
     this.impairments = impairments;
@@ -64,8 +66,8 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
     ownContext = channel.pipeline().addFirst(this).context(this);
     BooleanSupplier outboundHasPower = () -> hasPower.test(self, peer);
     DirectSocket.setSendCondition(channel, outboundHasPower);
-    outbound = new OutboundQueue(ownContext, latency, outboundHasPower);
-    inbound = new InboundQueue(ownContext, latency, () -> hasPower.test(peer, self));
+    outbound = new OutboundQueue(ownContext, latency, outboundHasPower, budget);
+    inbound = new InboundQueue(ownContext, latency, () -> hasPower.test(peer, self), budget);
     channel.closeFuture().addListener(closed -> discardQueues());
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Retransmissions;
+import org.lossmeter.network.QueueBudget;
 
 /**
  * One direction of an emulated link: a FIFO queue that delivers bytes, and finally the end of the
@@ -43,16 +44,21 @@ abstract class LinkQueue {
   final ChannelHandlerContext context;
   private final long latencyNanos;
   private final BooleanSupplier senderHasPower;
+  private final QueueBudget.Account memory;
   private final Queue<Segment> segments = new ArrayDeque<>();
   private Impairment impairment = Impairment.NONE;
   private @Nullable Future<?> timer;
-  private long heldBytes;
   private long nextDeliveryNanos;
   private long retransmissionNanos;
   private boolean full;
   private boolean ended;
 
-  LinkQueue(ChannelHandlerContext context, Duration latency, BooleanSupplier senderHasPower) {
+  LinkQueue(
+      ChannelHandlerContext context,
+      Duration latency,
+      BooleanSupplier senderHasPower,
+      QueueBudget budget) {
+    this.memory = budget.openAccount();
     this.senderHasPower = senderHasPower;
     this.context = context;
     this.latencyNanos = latency.toNanos();
@@ -76,7 +82,7 @@ abstract class LinkQueue {
   final boolean isTransparent() {
     return latencyNanos == 0
         && !impairment.hasRules()
-        && heldBytes == 0
+        && memory.getHeldBytes() == 0
         && !ended
         && senderHasPower.getAsBoolean();
   }
@@ -118,7 +124,7 @@ abstract class LinkQueue {
       held = context.alloc().ioBuffer(length, length).writeBytes(bytes);
       bytes.release();
     }
-    heldBytes += held.capacity() + SEGMENT_OVERHEAD_BYTES;
+    memory.addBytes(held.capacity() + SEGMENT_OVERHEAD_BYTES);
     addSegment(held);
   }
 
@@ -144,7 +150,7 @@ abstract class LinkQueue {
     cancelTimer();
     segments.forEach(segment -> ReferenceCountUtil.release(segment.bytes()));
     segments.clear();
-    heldBytes = 0;
+    memory.removeBytes(memory.getHeldBytes());
   }
 
   private void addSegment(@Nullable ByteBuf bytes) {
@@ -185,7 +191,7 @@ abstract class LinkQueue {
       if (bytes == null) {
         endReached = true;
       } else {
-        heldBytes -= bytes.capacity() + SEGMENT_OVERHEAD_BYTES;
+        memory.removeBytes(bytes.capacity() + SEGMENT_OVERHEAD_BYTES);
         delivered = true;
         deliverBytes(bytes);
       }
@@ -218,7 +224,9 @@ abstract class LinkQueue {
 
   private void updateBackpressure() {
     boolean congested = impairment.stalled() || impairment.bytesPerSecond() > 0;
-    boolean aboveLimit = heldBytes > (congested ? STALL_LIMIT_BYTES : DELAY_LIMIT_BYTES);
+    boolean aboveLimit =
+        memory.getHeldBytes() > (congested ? STALL_LIMIT_BYTES : DELAY_LIMIT_BYTES)
+            || memory.isExhausted();
     if (aboveLimit != full) {
       full = aboveLimit;
       setBackpressure(aboveLimit);

@@ -6,13 +6,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.lossmeter.network.QueueBudget;
 
 /** The direction from the handlers of the dialing side to the socket. */
 final class OutboundQueue extends LinkQueue {
   private static final int WRITABILITY_INDEX = 8;
 
-  OutboundQueue(ChannelHandlerContext context, Duration latency, BooleanSupplier senderHasPower) {
-    super(context, latency, senderHasPower);
+  OutboundQueue(
+      ChannelHandlerContext context,
+      Duration latency,
+      BooleanSupplier senderHasPower,
+      QueueBudget budget) {
+    super(context, latency, senderHasPower, budget);
   }
 
   @Override
