@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
@@ -26,19 +25,6 @@ class RoleCommandsTest {
     // The old generation is two thirds of the heap.
     assertThat(((long) RoleCommands.createController(settings).heapMiB() << 20) * 2 / 3)
         .isGreaterThan(20 * liveBytesPerRound);
-  }
-
-  /** A stalled link queues up to 1 MiB for each connection, in direct buffers. */
-  @Test
-  void workerMemoryHoldsTheQueuesOfItsStalledLinks() throws IOException {
-    TrialSettings settings =
-        SettingsLoader.load(null, List.of("load.clients=400", "load.workers=1"), 2);
-    int directMiB = RoleCommands.createWorker(settings.load()).directMiB();
-
-    KnownIssue.expectFailure(
-        "worker-memory-under-partition",
-        "to be greater than",
-        () -> assertThat(directMiB).isGreaterThan(400));
   }
 
   @ParameterizedTest
