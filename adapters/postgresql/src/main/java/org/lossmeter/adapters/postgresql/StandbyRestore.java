@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.Position;
@@ -39,6 +40,9 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
 
   /** Exists while the data directory is unusable, and holds the node's term meanwhile. */
   private static final String SAVED_TERM_FILE = "restore.conf";
+
+  /** pg_rewind reads that file only for a crash recovery, which the clean stop precludes. */
+  private static final int CONFIG_FILE_OPTION_VERSION = 150_000;
 
   private static final String START_FAILURE = "the server does not start on its own files";
 
@@ -160,12 +164,17 @@ record StandbyRestore(RestoreRequest request, ServerDirectory directory, SqlSess
           }
         });
     prepareOverwrite();
-    directory.runProgram(
-        List.of(
-            serverProgram.resolveSibling("pg_rewind").toString(),
-            "--target-pgdata=" + DATA_DIRECTORY,
-            "--source-server=" + PostgresqlSetup.formatConnection(source),
-            "--config-file=" + directory.resolveServerPath(PostgresqlSetup.CONFIGURATION_FILE)));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                serverProgram.resolveSibling("pg_rewind").toString(),
+                "--target-pgdata=" + DATA_DIRECTORY,
+                "--source-server=" + PostgresqlSetup.formatConnection(source)));
+    if (new ServerProgram(serverProgram).queryVersionNumber() >= CONFIG_FILE_OPTION_VERSION) {
+      command.add(
+          "--config-file=" + directory.resolveServerPath(PostgresqlSetup.CONFIGURATION_FILE));
+    }
+    directory.runProgram(command);
   }
 
   private void prepareOverwrite() throws IOException {

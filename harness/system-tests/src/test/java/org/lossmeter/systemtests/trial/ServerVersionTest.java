@@ -81,9 +81,10 @@ class ServerVersionTest {
       assertThat(result.get("rounds"))
           .extracting(round -> round.get("verdict"))
           .containsExactly(result.get("verdict"), result.get("verdict"));
-      assertThat(
-              trial.readJson("recording/trial.json").at("/observations/servers/0/version").asText())
-          .startsWith(expectedVersion);
+      JsonNode observations = trial.readJson("recording/trial.json").get("observations");
+      assertThat(observations.at("/servers/0/version").asText()).startsWith(expectedVersion);
+      assertThat(observations.at("/rounds/0/restore").findValuesAsText("detail"))
+          .noneMatch(detail -> detail.contains("unrecognized option"));
     }
   }
 
