@@ -111,6 +111,19 @@ class StackTest {
         .isEqualTo(expected);
   }
 
+  /** Patroni's leader refuses a switchover to a member whose REST API it cannot reach. */
+  @ParameterizedTest
+  @CsvSource({PATRONI + "seed=1, false", SENTINELS + "seed=1, true"})
+  void switchoverFollowsAStallOnlyIfTheToolAcceptsIt(String settings, boolean expected) {
+    List<String> overrides =
+        List.of((settings + " fault.type=switchover fault.count=20").split(" "));
+
+    assertThat(
+            SettingsLoader.load(null, overrides, 2).fault().steps().stream()
+                .anyMatch(step -> step.action() == Action.LINK_STALL))
+        .isEqualTo(expected);
+  }
+
   /** A standby retries its connection every 5 s, and a leader may first have demoted itself. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
