@@ -2,6 +2,7 @@ package org.lossmeter.adapters.postgresql;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +45,7 @@ record CaptureInspection(
   }
 
   /** {@code listed} has the node's server files without the capture. */
-  private Optional<MissingInput> checkNode(NodeConfiguration node, UserConfiguration listed) {
+  private List<MissingInput> checkNode(NodeConfiguration node, UserConfiguration listed) {
     ClusterCapture.Node captured =
         capture
             .nodes()
@@ -88,14 +89,11 @@ record CaptureInspection(
         node.user.serverParameters().stream()
             .filter(parameter -> isFrom(parameter, capturedFile))
             .collect(Collectors.toMap(Parameter::name, Parameter::value));
-    boolean hasToolFile = !machine.findListedFiles(settings, node.name).failoverTool().isEmpty();
     for (String name : List.copyOf(origins.keySet())) {
       if (origins.get(name) != ClusterCapture.Origin.GENERATED) {
         continue;
       }
-      if (patroni != null
-          && hasToolFile
-          && isConfigurable(name, capturedValues.getOrDefault(name, ""))) {
+      if (patroni != null && isConfigurable(name, capturedValues.getOrDefault(name, ""))) {
         fileValues.remove(name);
         findRestartParameter(name, patroni, listed)
             .ifPresent(parameter -> fileValues.put(name, server.evaluateParameter(parameter)));
@@ -109,8 +107,29 @@ record CaptureInspection(
     if (patroni != null && new PatroniSettings(patroni.dynamic()).isSynchronous()) {
       overriddenNames.add(ServerParameters.STANDBY_NAMES);
     }
-    return new RestartCheck(node.name, captured.address(), origins, overriddenNames)
-        .compareFiles(fileValues.keySet(), capturedValues, fileValues);
+    List<MissingInput> inputs = new ArrayList<>();
+    if (machine.findListedFiles(settings, node.name).failoverTool().isEmpty()) {
+      List<String> localNames =
+          origins.keySet().stream()
+              .filter(name -> origins.get(name) == ClusterCapture.Origin.GENERATED)
+              .filter(name -> !overriddenNames.contains(name))
+              .filter(name -> !Objects.equals(capturedValues.get(name), fileValues.get(name)))
+              .sorted()
+              .toList();
+      if (!localNames.isEmpty()) {
+        inputs.add(
+            new MissingInput(
+                "failover_tool",
+                "Patroni's dynamic configuration lacks the value that %s (%s) runs for %s, so a restart may change it."
+                    .formatted(node.name, captured.address(), String.join(", ", localNames)),
+                "that node's patroni.yml in failover_tool, beside the capture"));
+        overriddenNames.addAll(localNames);
+      }
+    }
+    new RestartCheck(node.name, captured.address(), origins, overriddenNames)
+        .compareFiles(fileValues.keySet(), capturedValues, fileValues)
+        .ifPresent(inputs::add);
+    return inputs;
   }
 
   /** Patroni derives the other parameters from a node's role, or takes them only from etcd. */

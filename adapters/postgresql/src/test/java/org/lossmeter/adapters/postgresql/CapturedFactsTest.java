@@ -186,6 +186,22 @@ class CapturedFactsTest {
 
   @Tag("extended")
   @Tag("postgresql")
+  @ParameterizedTest
+  @CsvSource({"true, 0", "local, 3"})
+  void generatedValueIsComparedWithTheDynamicParameterWithoutAFile(
+      String dynamicValue, int expectedCount) throws IOException {
+    addStrictPatroni().withObject("/postgresql/parameters").put("synchronous_commit", dynamicValue);
+    nodes.forEach(node -> node.setParameter("synchronous_commit", "on", "postgresql.conf"));
+
+    assertThat(
+            listRequirements(
+                inspectCapture(describeInstalledCluster(), "", "failover.manager=patroni")))
+        .hasSize(expectedCount)
+        .allMatch(text -> text.contains("for synchronous_commit") && text.contains("patroni.yml"));
+  }
+
+  @Tag("extended")
+  @Tag("postgresql")
   @Test
   void nameOfNoNodeIsRefused() {
     standby.setParameter(NAMES, "ANY 1 (a, c, nightly)", "postgresql.conf");
