@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.Cancellation;
+import org.lossmeter.settings.CaptureDirectory;
 import picocli.CommandLine.ExitCode;
 
 /**
@@ -48,6 +49,7 @@ final class ShutdownGuard {
                 .thenCompose(code -> listenerEnd)
                 .exceptionally(timeout -> null)
                 .join();
+            CaptureDirectory.deleteOwnDirectory();
             Runtime.getRuntime().halt(exitCode.getNow(ExitCode.SOFTWARE));
           }
         };

@@ -103,12 +103,11 @@ final class CapturedFiles {
   /** A server's program may run as another user. */
   private static String createFile(Content content) {
     try {
-      Path directory = Files.createTempDirectory("lossmeter-capture");
+      Path directory = CaptureDirectory.createSubdirectory();
       directory.toFile().deleteOnExit();
       Path file = Files.write(directory.resolve(content.name()), content.lines());
       file.toFile().deleteOnExit();
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
-      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
       return file.toString();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the captured settings to a temporary file", e);

@@ -33,6 +33,7 @@ import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.rules.history.RunningFindings;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.CaptureDirectory;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
@@ -215,6 +216,7 @@ public final class Attempt {
         getDeployment().cleanUpCluster();
       }
       cleanupPending = false;
+      CaptureDirectory.deleteAbandonedDirectories();
       if (!keepData) {
         DirectoryDeletion.deleteDirectory(files.getDataDirectory());
       }
