@@ -95,7 +95,12 @@ final class RedisWriteClient implements WriteClient {
   @Override
   public AdmissionProbe createProbe(String node, EventLoop loop) {
     return new RespAdmissionProbe(
-        createConnector(node, loop), dialect, resolver, plan.settings().database().nodes() - 1);
+        createConnector(node, loop),
+        dialect,
+        resolver,
+        plan.settings().database().nodes() - 1,
+        plan.settings().database().cluster() != null
+            || plan.settings().load().application() != null);
   }
 
   private BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> createConnector(

@@ -9,6 +9,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,10 +19,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
 import org.lossmeter.adapters.testkit.ProbeSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.Endpoint;
+import org.lossmeter.network.Resp;
 import org.lossmeter.recording.history.ProbeReply;
 
 @Tag("extended")
@@ -70,6 +75,31 @@ class RedisAdmissionProbeTest {
     runCommand(NODE_1, "RPUSH", "other", "value");
     runCommand(NODE_1, "FAILOVER");
     assertThat(probePrimary()).isEqualTo(ProbeReply.REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldNotTakeAnotherClientsBlockingPopForAReplicaWait(String type) throws IOException {
+    cluster.startCluster(directory, type);
+    String password = cluster.getContext().plan().token();
+    AdapterContext attached = cluster.createAttachedContext(new DatabaseLogin("default", password));
+    Endpoint address = attached.plan().getProcess(NODE_1).address();
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    try (Socket consumer = new Socket(address.host(), address.port());
+        ProbeSession session = new ProbeSession(attached, NODE_1)) {
+      consumer.getOutputStream().write(Resp.encodeRequest(List.of("AUTH", password)));
+      consumer.getOutputStream().write(Resp.encodeRequest(List.of("BLPOP", "queue", "0")));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> connector.queryInfo(NODE_1).getText("blocked_clients").equals("1"));
+
+      assertThat(session.queryReplicaWait()).isFalse();
+
+      cluster.killNode(NODE_2);
+      cluster.killNode(NODE_3);
+      cluster.sendWrite(NODE_1, "unconfirmed");
+      await().atMost(TIMEOUT).until(session::queryReplicaWait);
+    }
   }
 
   private ProbeReply probePrimary() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.PermanentSetupException;
@@ -21,19 +22,22 @@ import org.lossmeter.recording.history.ProbeReply;
 /**
  * Sends {@code LPUSHX} on an absent key, which is a write command that stores nothing. The {@code
  * INFO} before it identifies the server, and reveals a {@code FAILOVER} that has paused the writes,
- * and what the blocked clients wait for.
+ * and blocked clients.
  */
 public final class RespAdmissionProbe extends DirectHandler implements AdmissionProbe {
   /** No key of the load has this name. */
   private static final String ABSENT_KEY = "admission-probe";
 
   private static final String DENIAL_PATTERN = "-(NOPERM|ERR unknown command)\\b.*";
+  private static final Pattern WAITING_CLIENT =
+      Pattern.compile("id=\\d+ .* flags=\\S*b\\S* .* cmd=wait(aof)?( .*)?");
   private static final int MAX_LINE_BYTES = 4096;
 
   private final BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector;
   private final RespDialect dialect;
   private final @Nullable NodeResolver resolver;
   private final int replicaCount;
+  private final boolean hasOtherClients;
   private final SendBuffer output = new SendBuffer();
   private final StringBuilder line = new StringBuilder();
   private CompletableFuture<Result> result = new CompletableFuture<>();
@@ -42,6 +46,7 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   private boolean replicasGood;
   private boolean clientsBlocked;
   private boolean fsyncPending;
+  private boolean clientsListed;
 
   /**
    * {@code replicaCount} is that of a healthy primary. The other parameters are those of {@link
@@ -52,6 +57,20 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
       RespDialect dialect,
       @Nullable NodeResolver resolver,
       int replicaCount) {
+    this(connector, dialect, resolver, replicaCount, /* hasOtherClients= */ false);
+  }
+
+  /**
+   * With {@code hasOtherClients}, a client may be blocked in {@code BLPOP} or the like, so only one
+   * that {@code CLIENT LIST} shows in {@code WAIT} counts.
+   */
+  public RespAdmissionProbe(
+      BiFunction<ChannelHandler, ReplyDelivery, ChannelFuture> connector,
+      RespDialect dialect,
+      @Nullable NodeResolver resolver,
+      int replicaCount,
+      boolean hasOtherClients) {
+    this.hasOtherClients = hasOtherClients;
     this.replicaCount = replicaCount;
     this.connector = connector;
     this.dialect = dialect;
@@ -85,7 +104,12 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
   }
 
   private void sendCommands() {
-    output.writeBytes(Resp.encodeRequest(List.of("INFO")));
+    clientsListed = false;
+    sendBeforeWrite(List.of("INFO"));
+  }
+
+  private void sendBeforeWrite(List<String> command) {
+    output.writeBytes(Resp.encodeRequest(command));
     output.writeBytes(Resp.encodeRequest(List.of("LPUSHX", dialect.keyPrefix() + ABSENT_KEY, "")));
     sendBuffer(output);
   }
@@ -121,7 +145,7 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
     }
   }
 
-  /** No line of {@code INFO} begins like an integer or an error. */
+  /** No line of {@code INFO} or {@code CLIENT LIST} begins like an integer or an error. */
   private void acceptLine(String text) {
     if (text.startsWith("master_replid:")) {
       replicationId = text.substring(text.indexOf(':') + 1);
@@ -131,17 +155,30 @@ public final class RespAdmissionProbe extends DirectHandler implements Admission
       clientsBlocked = !text.endsWith(":0");
     } else if (text.startsWith("aof_pending_bio_fsync:")) {
       fsyncPending = !text.endsWith(":0");
+    } else if (clientsListed && WAITING_CLIENT.matcher(text).matches()) {
+      clientsBlocked = true;
     } else if (text.startsWith(":")) {
-      reportReply(result, ProbeReply.ADMITTED);
+      handleAdmission();
     } else if (isRefusal(text)) {
       reportReply(result, ProbeReply.REFUSED);
     } else if (text.matches(DENIAL_PATTERN)) {
       result.completeExceptionally(
           new PermanentSetupException(
-              "the load's user needs the commands INFO and LPUSHX: "
+              "the load's user needs the commands INFO, CLIENT and LPUSHX: "
                   + RespErrors.removeArguments(text.substring(1))));
     } else if (text.startsWith("-")) {
       result.complete(new Result(ProbeReply.ERROR));
+    }
+  }
+
+  /** The list is long on a busy server, so it is requested only if a client is blocked. */
+  private void handleAdmission() {
+    if (hasOtherClients && clientsBlocked && !clientsListed && !result.isDone()) {
+      clientsListed = true;
+      clientsBlocked = false;
+      sendBeforeWrite(List.of("CLIENT", "LIST"));
+    } else {
+      reportReply(result, ProbeReply.ADMITTED);
     }
   }
 
