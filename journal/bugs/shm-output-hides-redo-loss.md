@@ -15,7 +15,7 @@ A tmpfs with another device, such as that of CI, needs no volume. MariaDB on an 
 | Refuse the directory | Users choose it for speed |
 | Another `/dev/shm` in a mount namespace | It needs the same privileges as a volume, and a second mechanism |
 
-**Cost.** One more Java process for each such node. Without FUSE, the node does not start and the error names the remedy, but `--dry-run` does not notice.
+**Cost.** One more Java process for each such node. Without FUSE, the trial is [refused](dry-run-ignores-shared-memory.md).
 A file system on real persistent memory (DAX) is not detected. None was available for a test.
 
 **Test.** `ServerLauncherTest` and `RedoLogDeviceTest`.

@@ -1,6 +1,7 @@
 package org.lossmeter.adapter;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,10 +103,16 @@ public final class Adapters {
             });
   }
 
-  /** Throws a {@link UsageException} if this machine cannot apply the trial's disk faults. */
-  public static void checkDiskFaults(TrialSettings settings) {
+  /**
+   * Throws a {@link UsageException} if this machine cannot apply the trial's disk faults, or keep
+   * its servers' files in {@code directory}, which need not exist.
+   */
+  public static void checkDiskFaults(TrialSettings settings, Path directory) {
     if (find(settings.database().type()).createNodeLauncher() instanceof DiskSupport disk) {
       disk.checkDiskFaults(settings);
+      if (settings.database().cluster() == null) {
+        disk.checkDataDirectory(directory);
+      }
     }
   }
 

@@ -16,6 +16,9 @@ public interface DiskSupport {
   /** Throws a usage error if this machine cannot apply the trial's disk faults to a node. */
   void checkDiskFaults(TrialSettings settings);
 
+  /** Throws a usage error if this machine cannot run a node with its files in {@code directory}. */
+  default void checkDataDirectory(Path directory) {}
+
   /** Returns whether the process that emulates the node's disk is stopped or has exited. */
   boolean hasVolumeFailed(ProcessConfiguration node);
 

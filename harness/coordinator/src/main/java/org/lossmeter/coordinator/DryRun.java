@@ -25,7 +25,7 @@ public final class DryRun {
     trials.forEach(Adapters::validateSettings);
     Preflight.warnOfUnreadFiles(trials, options.log());
     if (options.fleet().isLocal()) {
-      trials.forEach(Adapters::checkDiskFaults);
+      trials.forEach(settings -> Adapters.checkDiskFaults(settings, options.outputDirectory()));
       trials.forEach(NamespaceBackend::checkMachine);
       return List.of(Fleet.measureLocalMachine(options.outputDirectory()));
     }

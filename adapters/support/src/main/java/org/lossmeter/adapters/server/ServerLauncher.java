@@ -18,6 +18,7 @@ import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.LogDamageSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.RestoreRequest;
+import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -87,6 +88,19 @@ public final class ServerLauncher implements NodeLauncher, DiskSupport, LogDamag
   @Override
   public void checkDiskFaults(TrialSettings settings) {
     ServerFaults.checkMachine(settings);
+  }
+
+  @Override
+  public void checkDataDirectory(Path directory) {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    try {
+      needsVolumeOn(existing);
+    } catch (IOException e) {
+      throw new UsageException(String.valueOf(e.getMessage()), e);
+    }
   }
 
   @Override
@@ -194,9 +208,11 @@ public final class ServerLauncher implements NodeLauncher, DiskSupport, LogDamag
   }
 
   private boolean needsVolume(ProcessConfiguration node, Path dataDirectory) throws IOException {
-    if (ServerFaults.needsVolume(node.plan().settings())) {
-      return true;
-    }
+    return ServerFaults.needsVolume(node.plan().settings()) || needsVolumeOn(dataDirectory);
+  }
+
+  /** Throws if the filesystem of {@code dataDirectory} needs a volume, and none can be mounted. */
+  private boolean needsVolumeOn(Path dataDirectory) throws IOException {
     if (!setup.changesDurabilityOn(dataDirectory)) {
       return false;
     }

@@ -184,7 +184,7 @@ public final class AgentService implements AgentApi {
     return callAsync(
         () -> {
           try {
-            Adapters.checkDiskFaults(settings);
+            Adapters.checkDiskFaults(settings, options.dataDirectory());
             NamespaceBackend.checkMachine(settings);
             return "";
           } catch (UsageException e) {

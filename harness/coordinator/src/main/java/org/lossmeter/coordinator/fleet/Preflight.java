@@ -61,6 +61,7 @@ public final class Preflight {
       Collection<TrialSettings> trials, FleetOptions options, Path outputDirectory)
       throws IOException {
     if (options.isLocal()) {
+      trials.forEach(settings -> Adapters.checkDiskFaults(settings, outputDirectory));
       List<MachineLoad> machines = List.of(Fleet.measureLocalMachine(outputDirectory));
       trials.forEach(
           settings -> Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines));

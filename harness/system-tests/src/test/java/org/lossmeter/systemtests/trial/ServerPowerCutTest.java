@@ -102,6 +102,19 @@ class ServerPowerCutTest {
         .hasMessageContainingAll("code 2", REFUSAL);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"trial --dry-run", "trial"})
+  void mariadbInSharedMemoryIsRefusedWithoutFuse(String command, @TempDir Path directory) {
+    AdapterContractTest.assumeRunnable(List.of("database.type=mariadb"));
+    ProcessBuilder builder =
+        buildCommandWithoutFuse(
+            directory,
+            command + " --set=database.type=mariadb --output=/dev/shm/" + directory.getFileName());
+
+    assertThatThrownBy(() -> Commands.runProcess(builder, "lossmeter"))
+        .hasMessageContainingAll("code 2", "changes the server's durability");
+  }
+
   @Test
   void agentWithoutFuseIsRefusedBeforeAnyTrial(@TempDir Path directory) throws IOException {
     Files.writeString(directory.resolve("campaign.yaml"), CAMPAIGN);
