@@ -47,7 +47,7 @@ The first version (`06ed1e6`, `71d2892`) had three, found by reading the code:
 
 - Unsynced pages that reach the disk out of order, and sectors that hold garbage. `wipe: corrupt`
   covers damaged content separately.
-- A lost directory entry: a file that was never synced becomes empty or torn, but still exists.
+- A lost directory entry: a file that was never synced becomes empty or torn, but still exists. Real servers' volume [models that](bugs/directory-fsync-not-modelled.md).
 - A disk that acknowledges fsync from a volatile cache.
 - Background writeback. A real power cut may keep old unsynced data, so the emulation is the worst
   case.

@@ -2,8 +2,11 @@ package org.lossmeter.volume;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +47,12 @@ final class FileContents {
       openChannel(file).truncate(size);
       file.size = size;
     }
+  }
+
+  /** Copies the content of a deleted {@code file} to the new backing file {@code path}. */
+  void copyContent(Inode file, Path path) throws IOException {
+    Files.copy(Channels.newInputStream(openChannel(file).position(0)), path);
+    closeChannel(file);
   }
 
   /** The channel of a file that is deleted afterwards stays open until {@link #closeChannel}. */

@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.lossmeter.process.Libc;
+import org.lossmeter.volume.DirectoryJournal.Change;
 import org.lossmeter.volume.Errno.OperationRefusedException;
 
 /**
- * The names of a volume, mirrored in the working directory. Their changes are durable at once. The
- * kernel has already checked permissions and file types. Not thread-safe.
+ * The names of a volume, mirrored in the working directory. A {@link DirectoryJournal} holds their
+ * changes until they are durable. The kernel has already checked permissions and file types. Not
+ * thread-safe.
  */
 final class FileTree {
   static final long ROOT_ID = 1;
@@ -31,11 +33,13 @@ final class FileTree {
   private final FileContents contents;
   private final WriteCache cache;
   private final Map<Long, Inode> inodes = new HashMap<>();
+  private final DirectoryJournal journal;
   private long lastId;
 
   FileTree(FileContents contents, WriteCache cache) throws IOException {
     this.contents = contents;
     this.cache = cache;
+    this.journal = new DirectoryJournal(cache);
     loadInode(Path.of("."), new HashMap<>());
   }
 
@@ -94,6 +98,7 @@ final class FileTree {
     }
     attachLink(link, inode);
     storeOwnerAndMode(inode);
+    journal.addChange(new Change(inode, null, link, null));
     return inode;
   }
 
@@ -107,32 +112,97 @@ final class FileTree {
       Files.createLink(link.resolvePath(), inode.resolvePath());
     }
     attachLink(link, inode);
+    journal.addChange(new Change(inode, null, link, null));
   }
 
-  /** A file without a name keeps its content until the kernel has released it. */
+  /**
+   * A file without a name keeps its content until the removal is durable, and the kernel has
+   * released it.
+   */
   void removeLink(Inode.Link link) throws IOException, OperationRefusedException {
     Inode inode = prepareRemoval(link);
     Files.deleteIfExists(link.resolvePath());
-    finishRemoval(link, inode);
+    detachLink(link, inode);
+    journal.addChange(new Change(inode, link, null, null));
   }
 
-  /** As on ext4, a file that replaces another one is durable, so that the name is never empty. */
+  /** As on ext4, a file that replaces another one keeps its content, so the name is never empty. */
   void moveLink(Inode.Link source, Inode.Link target)
       throws IOException, OperationRefusedException {
     Inode inode = getChild(source);
     boolean replaces = target.directory().children.containsKey(target.name());
     Inode replaced = replaces ? prepareRemoval(target) : null;
+    if (replaced != null) {
+      detachLink(target, replaced);
+      cache.markDurable(inode, cache.getLastSequence());
+    }
+    renameInode(inode, source, target);
+    journal.addChange(new Change(inode, source, target, replaced));
+  }
+
+  private static void renameInode(Inode inode, Inode.Link source, Inode.Link target)
+      throws IOException {
     if (inode.hasBackingFile()) {
       Files.move(source.resolvePath(), target.resolvePath(), StandardCopyOption.ATOMIC_MOVE);
     } else {
       Files.deleteIfExists(target.resolvePath());
     }
-    if (replaced != null) {
-      finishRemoval(target, replaced);
-      cache.markDurable(inode, cache.getLastSequence());
-    }
     detachLink(source, inode);
     attachLink(target, inode);
+  }
+
+  /** Commits the changes before {@code endNanos}, and releases the durably deleted files. */
+  void commitChanges(long endNanos) throws IOException {
+    journal.commitOldChanges(endNanos);
+    journal.removeCommittedChanges(
+        change -> {
+          Inode removed = change.target() == null ? change.inode() : change.replaced();
+          if (removed != null) {
+            removed.undoableRemovalCount--;
+            if (removed.isDurablyDeleted()) {
+              cache.markDurable(removed, cache.getLastSequence());
+              releaseIfUnused(removed);
+            }
+          }
+        });
+  }
+
+  /** Undoes the changes that are not durable. This tree must not be used afterwards. */
+  void discardChanges() throws IOException {
+    journal.removeUncommittedChanges(this::undoChange);
+  }
+
+  private void undoChange(Change change) throws IOException {
+    Inode inode = change.inode();
+    Inode.Link source = change.source();
+    Inode.Link target = change.target();
+    if (target == null) {
+      restoreLink(Objects.requireNonNull(source), inode);
+    } else if (source == null) {
+      Files.deleteIfExists(target.resolvePath());
+      detachLink(target, inode);
+    } else {
+      renameInode(inode, target, source);
+      if (change.replaced() != null) {
+        restoreLink(target, change.replaced());
+      }
+    }
+  }
+
+  private void restoreLink(Inode.Link link, Inode inode) throws IOException {
+    Path path = link.resolvePath();
+    if (inode.hasBackingFile()) {
+      Files.createLink(path, inode.resolvePath());
+    } else if (inode.hasType(Inode.DIRECTORY)) {
+      Files.createDirectory(path);
+    } else if (inode.hasType(Inode.REGULAR_FILE)) {
+      contents.copyContent(inode, path);
+    } else if (inode.hasType(Inode.SYMBOLIC_LINK)) {
+      Files.createSymbolicLink(path, Path.of(inode.linkTarget));
+    }
+    attachLink(link, inode);
+    storeOwnerAndMode(inode);
+    storeModifiedTime(inode);
   }
 
   /** Drops {@code count} of the kernel's references. */
@@ -168,20 +238,15 @@ final class FileTree {
     }
     if (inode.hasType(Inode.REGULAR_FILE)) {
       contents.openChannel(inode);
+    } else if (inode.hasType(Inode.SYMBOLIC_LINK)) {
+      inode.linkTarget = Files.readSymbolicLink(link.resolvePath()).toString();
     }
+    inode.undoableRemovalCount++;
     return inode;
   }
 
-  private void finishRemoval(Inode.Link link, Inode inode) throws IOException {
-    detachLink(link, inode);
-    if (inode.isDeleted()) {
-      cache.markDurable(inode, cache.getLastSequence());
-      releaseIfUnused(inode);
-    }
-  }
-
   private void releaseIfUnused(Inode inode) throws IOException {
-    if (inode.isDeleted() && inode.lookupCount <= 0) {
+    if (inode.isDurablyDeleted() && inode.lookupCount <= 0) {
       inodes.remove(inode.id);
       contents.closeChannel(inode);
     }

@@ -32,6 +32,15 @@ final class Inode {
   /** The number of references that the kernel holds. */
   long lookupCount;
 
+  /** The sequence number of its creation; 0 if that preceded the mount. */
+  long creationSequence;
+
+  /** The number of uncommitted changes that have removed one of its names. */
+  int undoableRemovalCount;
+
+  /** The target of a symbolic link, once one of its names was removed. */
+  String linkTarget = "";
+
   /** Whether the last write had O_SYNC or O_DSYNC, for which the kernel itself requests a sync. */
   boolean writesSynchronously;
 
@@ -48,6 +57,11 @@ final class Inode {
 
   boolean isDeleted() {
     return links.isEmpty() && id != FileTree.ROOT_ID;
+  }
+
+  /** Returns whether not even a power cut can give it a name again. */
+  boolean isDurablyDeleted() {
+    return isDeleted() && undoableRemovalCount == 0;
   }
 
   /** Sockets and pipes exist only in memory. */

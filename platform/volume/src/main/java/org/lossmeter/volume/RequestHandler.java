@@ -96,6 +96,10 @@ final class RequestHandler {
     this.renames = new RenameQueue(mount, tree);
   }
 
+  FileTree getTree() {
+    return tree;
+  }
+
   RenameQueue getRenames() {
     return renames;
   }

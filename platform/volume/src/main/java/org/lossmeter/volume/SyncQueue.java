@@ -24,6 +24,8 @@ final class SyncQueue {
 
   private static final long KILL_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final int FUSE_FSYNC_FDATASYNC = 1;
+
   private final FuseMount mount;
   private final WriteCache cache;
   private final StorageControl faults;
@@ -39,6 +41,7 @@ final class SyncQueue {
     final Inode file;
     final long sequence;
     final boolean hasChanges;
+    final boolean dataOnly;
     final long startNanos = System.nanoTime();
     long nextKillCheckNanos = startNanos + KILL_CHECK_NANOS;
     boolean affected;
@@ -49,6 +52,7 @@ final class SyncQueue {
       this.file = file;
       this.sequence = cache.getLastSequence();
       this.hasChanges = cache.hasUnsyncedChanges(file);
+      this.dataOnly = (request.body().getInt(8) & FUSE_FSYNC_FDATASYNC) != 0;
     }
 
     long getEndNanos(long delayNanos) {
@@ -119,7 +123,7 @@ final class SyncQueue {
       return false;
     }
     if (sync.caller.isParked()) {
-      cache.completeSync(sync.file, sync.sequence);
+      cache.completeSync(sync.file, sync.sequence, sync.dataOnly);
       return sync.caller.releaseThread();
     }
     if (faults.isFailing() && !sync.caller.isAgent()) {
@@ -127,7 +131,7 @@ final class SyncQueue {
       cache.failSync(sync.file, sync.sequence);
       mount.sendStatus(sync.requestId, Errno.EIO);
     } else {
-      cache.completeSync(sync.file, sync.sequence);
+      cache.completeSync(sync.file, sync.sequence, sync.dataOnly);
       mount.sendStatus(sync.requestId, 0);
     }
     return true;

@@ -26,7 +26,7 @@ final class UnwrittenPages {
   void addPage(Inode file, long index, byte[] diskContent, long sequence) {
     pagesByFile
         .entrySet()
-        .removeIf(entry -> entry.getKey().isDeleted() || entry.getValue().isEmpty());
+        .removeIf(entry -> entry.getKey().isDurablyDeleted() || entry.getValue().isEmpty());
     int pageCount = pagesByFile.values().stream().mapToInt(Map::size).sum();
     NavigableMap<Long, Page> pages = pagesByFile.computeIfAbsent(file, key -> new TreeMap<>());
     if (pageCount < MAX_PAGE_COUNT || pages.containsKey(index)) {
@@ -58,7 +58,7 @@ final class UnwrittenPages {
 
   /** Gives each page the content that the disk has. */
   void revertPages(FileContents contents) throws IOException {
-    pagesByFile.keySet().removeIf(Inode::isDeleted);
+    pagesByFile.keySet().removeIf(Inode::isDurablyDeleted);
     for (Map.Entry<Inode, NavigableMap<Long, Page>> entry : pagesByFile.entrySet()) {
       Inode file = entry.getKey();
       for (Map.Entry<Long, Page> page : entry.getValue().entrySet()) {

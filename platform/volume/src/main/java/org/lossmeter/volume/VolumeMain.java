@@ -87,8 +87,9 @@ final class VolumeMain {
         sendReply(runCommand(command.split(" ", -1)));
       } else if (supply.hasPower(nodeNumber)) {
         boolean writesBack = !faults.isStalled() && !faults.isFailing();
-        cache.writeBack(
-            System.nanoTime() - (writesBack ? WriteCache.WRITEBACK_NANOS : Long.MAX_VALUE / 2));
+        long endNanos = System.nanoTime() - (writesBack ? 0 : Long.MAX_VALUE / 2);
+        cache.writeBack(endNanos - WriteCache.WRITEBACK_NANOS);
+        handler.getTree().commitChanges(endNanos - DirectoryJournal.COMMIT_NANOS);
         boolean hasFlushedRename = handler.getRenames().hasFlushedRename();
         if (!serveRequest() && hasFlushedRename) {
           handler.getRenames().completeRename();
@@ -140,6 +141,7 @@ final class VolumeMain {
         DiscardedWrites discarded =
             cache.discardChanges(
                 words[0].equals(TEAR_COMMAND) ? new Random(Long.parseLong(words[1])) : null);
+        handler.getTree().discardChanges();
         contents.closeChannels();
         handler = new RequestHandler(mount, contents, cache, syncs, faults, writeMode);
         yield mount.mountFilesystem() + " " + discarded.byteCount() + " " + discarded.tornCount();

@@ -45,6 +45,10 @@ final class WriteCache {
       return (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
     }
 
+    boolean changesSize() {
+      return length == 0 || offset + length > oldSize;
+    }
+
     /** Returns the number of sector boundaries strictly inside the written range. */
     long countBoundaries() {
       return length == 0 ? 0 : (offset + length - 1) / SECTOR_BYTES - offset / SECTOR_BYTES;
@@ -60,6 +64,7 @@ final class WriteCache {
 
   private final UnwrittenPages unwrittenPages = new UnwrittenPages();
   private long lastSequence;
+  private long committedSequence;
   private long undoBytes;
 
   WriteCache(FileContents contents) {
@@ -68,7 +73,7 @@ final class WriteCache {
 
   void writeBytes(Inode file, long offset, ByteBuffer source, boolean direct) throws IOException {
     addRecord(file, offset, source.remaining(), source.remaining());
-    if (direct && !file.isDeleted()) {
+    if (direct && !file.isDurablyDeleted()) {
       directRecords.put(lastSequence, recordsBySequence.get(lastSequence));
     }
     contents.writeBytes(file, offset, source);
@@ -85,6 +90,7 @@ final class WriteCache {
       addRecord(file, 0, 0, (int) file.size);
     } else if (size < file.size) {
       markDurable(file, lastSequence);
+      commitMetadata(lastSequence);
     }
     if (size < file.size) {
       unwrittenPages.truncateFile(file, size);
@@ -97,15 +103,38 @@ final class WriteCache {
     return lastSequence;
   }
 
+  /** Returns the sequence number for a change of a name. */
+  long allocateSequence() {
+    return ++lastSequence;
+  }
+
+  /** Returns the sequence number up to which the changes of names are durable. */
+  long getCommittedSequence() {
+    return committedSequence;
+  }
+
+  void commitMetadata(long sequence) {
+    committedSequence = Math.max(committedSequence, sequence);
+  }
+
   boolean hasUnsyncedChanges(Inode file) {
     return recordsByFile.containsKey(file);
   }
 
   /**
    * Completes a sync of {@code file} that began at {@code sequence}. It flushes the device's cache,
-   * and with it the direct writes to every file, on which InnoDB relies.
+   * and with it the direct writes to every file, on which InnoDB relies. As on ext4, it also
+   * commits every change of a name, unless it is an fdatasync that needs no metadata.
    */
-  void completeSync(Inode file, long sequence) {
+  void completeSync(Inode file, long sequence, boolean dataOnly) {
+    if (!dataOnly
+        || file.hasType(Inode.DIRECTORY)
+        || file.creationSequence > committedSequence
+        || (hasUnsyncedChanges(file)
+            && Objects.requireNonNull(recordsByFile.get(file)).stream()
+                .anyMatch(UndoRecord::changesSize))) {
+      commitMetadata(sequence);
+    }
     markDurable(file, sequence);
     flushDevice(sequence);
   }
@@ -169,13 +198,19 @@ final class WriteCache {
     }
   }
 
-  /** Makes the changes of {@code file} up to {@code sequence} durable. */
+  /**
+   * Makes the changes of {@code file} up to {@code sequence} durable. A new size is metadata, so it
+   * commits the earlier changes of names.
+   */
   void markDurable(Inode file, long sequence) {
     Deque<UndoRecord> records = recordsByFile.get(file);
     while (records != null && !records.isEmpty() && records.element().sequence() <= sequence) {
       UndoRecord record = records.remove();
       recordsBySequence.remove(record.sequence());
       directRecords.remove(record.sequence());
+      if (record.changesSize() && !file.isDurablyDeleted()) {
+        commitMetadata(record.sequence());
+      }
       unwrittenPages.markWritten(file, record.offset(), record.length(), record.sequence());
       undoBytes -= record.oldBytes().capacity() + RECORD_OVERHEAD_BYTES;
       if (records.isEmpty()) {
@@ -198,6 +233,11 @@ final class WriteCache {
   }
 
   void markAllDurable() {
+    commitMetadata(lastSequence);
+    clearRecords();
+  }
+
+  private void clearRecords() {
     recordsBySequence.clear();
     recordsByFile.clear();
     directRecords.clear();
@@ -206,9 +246,9 @@ final class WriteCache {
   }
 
   /**
-   * Undoes every change that is not durable. With {@code tearing}, each file instead keeps its
-   * changes up to a random sector boundary inside one of its writes. The device stores direct
-   * writes in order, so at most one of those is torn, and the earlier ones are kept.
+   * Undoes every change of contents that is not durable. With {@code tearing}, each file instead
+   * keeps its changes up to a random sector boundary inside one of its writes. The device stores
+   * direct writes in order, so at most one of those is torn, and the earlier ones are kept.
    */
   DiscardedWrites discardChanges(@Nullable RandomGenerator tearing) throws IOException {
     long discardedBytes = 0;
@@ -234,12 +274,13 @@ final class WriteCache {
               record.getFirstSectorEnd()
                   + SECTOR_BYTES * tearing.nextLong(record.countBoundaries());
           tornCount++;
+          commitMetadata(tornSequence);
         }
         discardedBytes += undoChange(record, (int) (keptEndOffset - record.offset()));
       }
     }
     unwrittenPages.revertPages(contents);
-    markAllDurable();
+    clearRecords();
     return new DiscardedWrites(discardedBytes, tornCount);
   }
 
@@ -268,7 +309,7 @@ final class WriteCache {
   private void addRecord(Inode file, long offset, int length, int replacedBytes)
       throws IOException {
     file.modifiedMillis = System.currentTimeMillis();
-    if (file.isDeleted()) {
+    if (file.isDurablyDeleted()) {
       return;
     }
     ByteBuffer oldBytes =

@@ -34,6 +34,7 @@ class DiskFaultTest extends VolumeFixture {
   @ParameterizedTest
   @ValueSource(strings = {SYNC, SYNCHRONOUS_WRITE})
   void killEndsAProcessInAStalledSync(String script) throws Exception {
+    runScript("touch log; sync .");
     faults.setStalled(true);
     Process sync = startHeldSync(script);
 
@@ -97,6 +98,7 @@ class DiskFaultTest extends VolumeFixture {
 
   @Test
   void failedSyncMakesNothingDurable() throws IOException {
+    runScript("touch log; sync .");
     faults.setFailing(true);
 
     assertThatThrownBy(() -> runScript(SYNC)).hasMessageContaining("Input/output error");

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.process.Commands;
 
@@ -61,7 +60,7 @@ class FileTreeTest extends VolumeFixture {
   void deletedFileWorksUntilItsLastCloseAndIsThenReleased() throws IOException {
     Process holder =
         startScript(
-            "exec 3>spill-file 4<spill-file; rm spill-file; echo content >&3; cat <&4; read -r _ || true");
+            "exec 3>spill-file 4<spill-file; rm spill-file; sync .; echo content >&3; cat <&4; read -r _ || true");
     assertThat(holder.inputReader().readLine()).isEqualTo("content");
     assertThat(listOpenFiles()).contains("spill-file");
 
@@ -86,11 +85,5 @@ class FileTreeTest extends VolumeFixture {
     assertThatThrownBy(() -> runScript("touch table/file")).isInstanceOf(IOException.class);
 
     await().until(volume::hasFailed);
-  }
-
-  private String listOpenFiles() throws IOException {
-    Path descriptors = Path.of("/proc/" + volume.getProcessId() + "/fd");
-    return Commands.runProcess(
-        new ProcessBuilder("sh", "-c", "ls -l \"$0\" || true", descriptors.toString()), "ls");
   }
 }

@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.lossmeter.common.KnownIssue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.storage.DiscardedWrites;
 
 class PowerCutTest extends VolumeFixture {
@@ -50,6 +52,7 @@ class PowerCutTest extends VolumeFixture {
   /** Otherwise the 30 s until a write is durable would follow the kernel's own 30 s. */
   @Test
   void writeToAnOpenFileSoonReachesTheVolumeButIsNotDurable() throws IOException {
+    runScript("touch log; sync .");
     startServer("os.write(log, b'unsynced')");
 
     await().until(() -> Files.size(backingDirectory.resolve("log")) == 8);
@@ -83,6 +86,7 @@ class PowerCutTest extends VolumeFixture {
   void syncOfAnyFileKeepsEarlierDirectWrites() throws IOException {
     runScript(
         """
+        touch later; sync .
         dd if=/dev/zero of=direct bs=4096 count=1 oflag=direct
         dd if=/dev/zero of=buffered bs=4096 count=1
         printf record >log; sync log
@@ -98,7 +102,7 @@ class PowerCutTest extends VolumeFixture {
   void tornDirectWriteFollowsAllEarlierOnes() throws IOException {
     for (long seed = 0; seed < 8; seed++) {
       runScript(
-          "rm -f 1 2 3; for name in 1 2 3; do dd if=/dev/zero of=$name bs=1024 count=1 oflag=direct; done");
+          "rm -f 1 2 3; touch 1 2 3; sync .; for name in 1 2 3; do dd if=/dev/zero of=$name bs=1024 count=1 oflag=direct; done");
 
       volume.discardUnsyncedWrites(OptionalLong.of(seed));
 
@@ -168,7 +172,8 @@ class PowerCutTest extends VolumeFixture {
 
   @Test
   void fileThatReplacesAnotherIsNeverEmpty() throws IOException {
-    runScript("printf old >settings; sync settings; printf new >partial; mv partial settings");
+    runScript(
+        "printf old >settings; sync settings; printf new >partial; mv partial settings; sync .");
 
     cutPower();
 
@@ -182,6 +187,7 @@ class PowerCutTest extends VolumeFixture {
     startServer(
         "[(os.write(os.open('partial', os.O_WRONLY | os.O_CREAT), b'new'),"
             + " os.rename('partial', name)) for name in 'abcde']");
+    runScript("sync .");
     supply.setPower(List.of(1), false);
 
     cutPower();
@@ -197,6 +203,7 @@ class PowerCutTest extends VolumeFixture {
         "file = os.open('partial', os.O_WRONLY | os.O_CREAT); os.write(file, b'a' * (8 << 20));"
             + " os.pwrite(file, b'end', 64 << 20); os.rename('partial', 'log');"
             + " os.pwrite(file, b'unsynced', (64 << 20) + 3); os.close(file)");
+    runScript("sync .");
     supply.setPower(List.of(1), false);
 
     cutPower();
@@ -205,16 +212,64 @@ class PowerCutTest extends VolumeFixture {
     assertThat(runScript("tr -cd a <log | wc -c; tail -c 3 log")).isEqualTo((8 << 20) + "\nend");
   }
 
-  /** ext4 commits a deletion at the next sync of any file, or after 5 s. */
   @Test
-  void deletionWithoutASyncIsUndone() throws IOException {
-    runScript("printf old >table; sync table .; rm table");
+  void changesOfNamesWithoutASyncAreUndone() throws IOException {
+    runScript(
+        """
+        mkdir -p kept removed/inner; ln -s kept/table symbolic
+        for name in kept/table removed/inner/file settings linked; do printf "$name" >$name; done
+        chmod 640 settings; ln linked hard; printf new >partial
+        sync kept/table removed/inner/file settings linked partial
+        """);
+    String listing = "find . -printf '%p %y %m %n %l\\n' | sort; find . -type f | sort | xargs cat";
+    String expected = runScript(listing);
+    suspendPeriodicCommits();
+    runScript(
+        """
+        printf ' unsynced' >>kept/table; mv kept moved; rm moved/table symbolic hard linked
+        rm -r removed; mv partial settings; ln settings second
+        mkdir created; printf first >created/file; rm created/file; mkfifo created/file
+        """);
 
     cutPower();
 
-    String names = runScript("ls");
-    KnownIssue.expectFailure(
-        "directory-fsync-not-modelled", "table", () -> assertThat(names).isEqualTo("table"));
+    assertThat(runScript(listing)).isEqualTo(expected);
+  }
+
+  /** PostgreSQL's fdatasync of its preallocated WAL is the case that commits nothing. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, ., true, log",
+    "true, ., false, log",
+    "printf new 1<>log, log, true, log",
+    "printf new >>log, log, false, log",
+    "touch new, new, false, log new",
+    "truncate -s 1 log, log, false, log",
+    "printf new 1<>log, log, false, log table"
+  })
+  void syncOfMetadataCommitsEveryEarlierChangeOfAName(
+      String script, String syncedName, boolean syncsMetadata, String expectedNames)
+      throws IOException {
+    runScript("printf old >table; printf old >log; sync table log");
+    suspendPeriodicCommits();
+    runScript("rm table; " + script);
+
+    try (FileChannel file = FileChannel.open(volume.getLocalPath().resolve(syncedName))) {
+      file.force(syncsMetadata);
+    }
+    cutPower();
+
+    assertThat(runScript("echo *")).isEqualTo(expectedNames);
+  }
+
+  @Test
+  void changeOfANameIsCommittedPeriodically() throws IOException {
+    runScript("printf old >table; sync table; rm table");
+
+    await().atMost(Duration.ofSeconds(50)).until(() -> !listOpenFiles().contains("table"));
+    cutPower();
+
+    assertThat(runScript("ls")).isEmpty();
   }
 
   @Test
@@ -237,6 +292,11 @@ class PowerCutTest extends VolumeFixture {
         .isBetween(WriteCache.MAX_UNDO_BYTES - (2L << 20), WriteCache.MAX_UNDO_BYTES + (1L << 20));
 
     assertThat(runScript("head -c 1 table; tail -c 4096 table | tr -d '\\0'")).isEqualTo("y");
+  }
+
+  /** A stall spares the syncs of this process. */
+  private void suspendPeriodicCommits() {
+    faults.setStalled(true);
   }
 
   /** Runs Python's {@code statements} on the file {@code log}, which then stays open. */

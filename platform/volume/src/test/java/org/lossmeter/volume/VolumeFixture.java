@@ -86,6 +86,12 @@ abstract class VolumeFixture {
     return process;
   }
 
+  String listOpenFiles() throws IOException {
+    Path descriptors = Path.of("/proc/" + volume.getProcessId() + "/fd");
+    return Commands.runProcess(
+        new ProcessBuilder("sh", "-c", "ls -l \"$0\" || true", descriptors.toString()), "ls");
+  }
+
   DiscardedWrites cutPower() throws IOException {
     processes.forEach(Process::destroyForcibly);
     return volume.discardUnsyncedWrites(OptionalLong.empty());
