@@ -21,4 +21,4 @@ Both are needed: with the first alone, replication would catch up while no write
 remote worker. No worker does that now, so it runs a real one on another agent.
 Its first version was invalid (`multiple_primaries`): the test clears the flag early, which now also silences the heartbeats, and its detection timeout expired before the step.
 
-**Not fixed: `delayed-bytes-outlast-remote-cut`.** A tester (a model) found that bytes which a `link-delay` holds on the replica's machine are past the ingress proxy, and still arrive. The delay would have to move to the target's machine.
+A remainder was [fixed later](delayed-bytes-outlast-remote-cut.md).

@@ -10,6 +10,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.channel.Acceptor;
 import org.lossmeter.network.channel.Channels;
 import org.lossmeter.network.link.Relay;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.ProxyPlan;
 
 /** A TCP proxy that emulates the link from one process to another, for any protocol. */
@@ -36,10 +37,23 @@ public final class LinkProxy implements AutoCloseable {
       LinkTable links,
       Duration latency)
       throws IOException {
+    return start(group, bindHost, plan, target, links, latency, Direction.BOTH);
+  }
+
+  /** The rules and the latency apply only in {@code direction}, as the dialing process sees it. */
+  public static LinkProxy start(
+      EventLoopGroup group,
+      String bindHost,
+      ProxyPlan plan,
+      Endpoint target,
+      LinkTable links,
+      Duration latency,
+      Direction direction)
+      throws IOException {
     ChannelGroup dialedChannels = Channels.createChannelGroup();
     Consumer<Channel> initializer =
         channel -> {
-          links.attachChannel(channel, plan.from(), plan.to(), latency);
+          links.attachChannel(channel, plan.resolveDialer(), plan.to(), latency, direction);
           dialedChannels.add(channel);
         };
     return new LinkProxy(

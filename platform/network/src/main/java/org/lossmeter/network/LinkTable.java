@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.network.link.Impairment;
 import org.lossmeter.network.link.LinkHandler;
+import org.lossmeter.settings.Direction;
 
 /**
  * The link rules of one process, or of one attempt's proxies, and the connections that they act on.
@@ -74,9 +75,24 @@ public final class LinkTable implements LinkControl {
    * Applies this table to {@code channel}, which {@code self} is about to connect to {@code peer}.
    */
   void attachChannel(Channel channel, String self, String peer, Duration latency) {
+    attachChannel(channel, self, peer, latency, Direction.BOTH);
+  }
+
+  /** The rules and the latency apply only in {@code direction}, as {@code self} sees it. */
+  void attachChannel(
+      Channel channel, String self, String peer, Duration latency, Direction direction) {
+    Predicate<String> isEmulated =
+        sender -> direction != (sender.equals(self) ? Direction.INBOUND : Direction.OUTBOUND);
     LinkHandler handler =
         new LinkHandler(
-            channel, self, peer, latency, this::computeImpairment, linkHasPower, budget);
+            channel,
+            self,
+            peer,
+            sender -> isEmulated.test(sender) ? latency : Duration.ZERO,
+            (sender, receiver) ->
+                isEmulated.test(sender) ? computeImpairment(sender, receiver) : Impairment.NONE,
+            linkHasPower,
+            budget);
     // Registered before the handler first reads the rules, so it misses no concurrent change.
     handlers.put(handler, channel.eventLoop());
     channel.closeFuture().addListener(closed -> handlers.remove(handler));

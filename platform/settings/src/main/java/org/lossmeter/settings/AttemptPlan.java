@@ -181,6 +181,8 @@ public record AttemptPlan(
       return getProcess(to).resolvePort(port);
     }
     return resolveRoute(
-        sender.role() == Role.WORKER ? ProxyPlan.REMOTE_CLIENTS : ProxyPlan.REMOTE_PEERS, to, port);
+        sender.role() == Role.WORKER ? ProxyPlan.REMOTE_CLIENTS : ProxyPlan.formatIngressName(from),
+        to,
+        port);
   }
 }

@@ -9,22 +9,35 @@ import org.lossmeter.settings.topology.Link;
  * {@code to}. An {@link #isIngress ingress proxy} is on the agent of {@code to} instead.
  */
 public record ProxyPlan(String from, String to, String port, Endpoint address) {
-  /** The {@code from} of the ingress proxy for workers. */
-  public static final String REMOTE_CLIENTS = "remote clients";
+  /** No process's name has a space. */
+  private static final String INGRESS_PREFIX = "remote ";
 
-  /** The {@code from} of the ingress proxy for other machines' link proxies. */
-  public static final String REMOTE_PEERS = "remote peers";
+  /** The {@code from} of the ingress proxy for workers. It has no link rules and no latency. */
+  public static final String REMOTE_CLIENTS = INGRESS_PREFIX + "clients";
 
   public ProxyPlan(String from, String to, Endpoint address) {
     this(from, to, Link.MAIN_PORT, address);
   }
 
   /**
-   * Returns whether this proxy only applies the power cuts of {@code to} to the connections from
-   * other machines. It has no link rules and no latency.
+   * Returns the {@code from} of the ingress proxy behind the link proxy of {@code peer}. Each of
+   * the two emulates the direction whose sender is on its own machine.
+   */
+  public static String formatIngressName(String peer) {
+    return INGRESS_PREFIX + peer;
+  }
+
+  /**
+   * Returns whether this proxy applies the power cuts of {@code to} to connections from another
+   * machine.
    */
   @JsonIgnore
   public boolean isIngress() {
-    return from.equals(REMOTE_CLIENTS) || from.equals(REMOTE_PEERS);
+    return from.startsWith(INGRESS_PREFIX);
+  }
+
+  /** Returns the name of the process that opens the connections. */
+  public String resolveDialer() {
+    return isIngress() ? from.substring(INGRESS_PREFIX.length()) : from;
   }
 }

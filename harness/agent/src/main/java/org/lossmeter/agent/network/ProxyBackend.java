@@ -18,6 +18,7 @@ import org.lossmeter.network.LinkControl;
 import org.lossmeter.network.LinkProxy;
 import org.lossmeter.network.LinkTable;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.Direction;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.ProxyPlan;
 import org.lossmeter.settings.Role;
@@ -60,32 +61,28 @@ public final class ProxyBackend implements NetworkBackend {
     Sites sites = new Sites(plan.settings());
     for (ProxyPlan proxy : plan.proxies()) {
       if (reservations.containsAddress(proxy.address())) {
-        proxies.add(proxy.isIngress() ? startIngress(plan, proxy) : startLink(plan, proxy, sites));
+        proxies.add(startProxy(plan, proxy, sites));
       }
     }
   }
 
-  private LinkProxy startLink(AttemptPlan plan, ProxyPlan proxy, Sites sites) throws IOException {
-    return LinkProxy.start(
-        loop,
-        options.listenAddress().host(),
-        proxy,
-        plan.resolveLinkEnd(proxy.from(), proxy.to(), proxy.port()),
-        proxyTable,
+  private LinkProxy startProxy(AttemptPlan plan, ProxyPlan proxy, Sites sites) throws IOException {
+    String host = options.listenAddress().host();
+    Endpoint server = plan.getProcess(proxy.to()).resolvePort(proxy.port());
+    if (proxy.from().equals(ProxyPlan.REMOTE_CLIENTS)) {
+      return LinkProxy.start(loop, host, proxy, server, clientTable, Duration.ZERO);
+    }
+    Duration latency =
         plan.settings()
             .conditions()
             .linkLatency()
-            .plus(sites.getLatency(proxy.from(), proxy.to())));
-  }
-
-  private LinkProxy startIngress(AttemptPlan plan, ProxyPlan proxy) throws IOException {
-    return LinkProxy.start(
-        loop,
-        options.listenAddress().host(),
-        proxy,
-        plan.getProcess(proxy.to()).resolvePort(proxy.port()),
-        proxy.from().equals(ProxyPlan.REMOTE_CLIENTS) ? clientTable : proxyTable,
-        Duration.ZERO);
+            .plus(sites.getLatency(proxy.resolveDialer(), proxy.to()));
+    if (proxy.isIngress()) {
+      return LinkProxy.start(loop, host, proxy, server, proxyTable, latency, Direction.INBOUND);
+    }
+    Endpoint end = plan.resolveLinkEnd(proxy.from(), proxy.to(), proxy.port());
+    Direction direction = end.equals(server) ? Direction.BOTH : Direction.OUTBOUND;
+    return LinkProxy.start(loop, host, proxy, end, proxyTable, latency, direction);
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.lossmeter.agent.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
@@ -21,10 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.EventLoops;
-import org.lossmeter.network.LinkControl;
+import org.lossmeter.network.LinkCount;
 import org.lossmeter.network.LinkRule;
 import org.lossmeter.network.LinkTable;
 import org.lossmeter.network.LoopbackPlans;
@@ -66,7 +64,9 @@ class IngressProxyTest {
                 List.of(
                     new ProxyPlan(REPLICA, PRIMARY, otherMachine.reserveAddress(REPLICA)),
                     new ProxyPlan(
-                        ProxyPlan.REMOTE_PEERS, PRIMARY, primaryMachine.reserveAddress(PRIMARY)),
+                        ProxyPlan.formatIngressName(REPLICA),
+                        PRIMARY,
+                        primaryMachine.reserveAddress(PRIMARY)),
                     new ProxyPlan(
                         ProxyPlan.REMOTE_CLIENTS,
                         PRIMARY,
@@ -112,35 +112,60 @@ class IngressProxyTest {
     }
   }
 
-  /** A local replica's proxy would hold these bytes, because it reads the flag at each delivery. */
+  /** The removal of the rule ends the delay, as its expiry would. */
   @Test
   void remoteReplicaGetsNoDelayedByteAfterTheFlag() throws IOException {
-    LinkControl links = otherMachine.getLinkControl();
     try (Socket replica = openSocket(plan.resolveRoute(REPLICA, PRIMARY));
         Socket server = listener.accept()) {
       assertDelivered(server, replica);
-      links
-          .addRule(
-              new LinkRule(
-                  "delay",
-                  Set.of(PRIMARY),
-                  Set.of(REPLICA),
-                  LinkRule.Kind.DELAY,
-                  Duration.ofSeconds(1)))
-          .join();
+      addDelay(PRIMARY, REPLICA);
       server.getOutputStream().write(2);
-      await()
-          .until(
-              () -> links.listCounts("delay").join().stream().anyMatch(link -> link.count() > 0));
+      await().until(() -> countDelayedBytes(primaryMachine) + countDelayedBytes(otherMachine) > 0);
 
       powered = false;
+      removeDelay();
 
-      Throwable timeout = catchThrowable(replica.getInputStream()::read);
-      KnownIssue.expectFailure(
-          "delayed-bytes-outlast-remote-cut",
-          "not to be null",
-          () -> assertThat(timeout).isNotNull());
+      assertHeldUntilThePowerReturns(server, replica);
     }
+  }
+
+  @Test
+  void onlyTheSendersMachineDelaysAByte() throws IOException {
+    try (Socket replica = openSocket(plan.resolveRoute(REPLICA, PRIMARY));
+        Socket server = listener.accept()) {
+      addDelay(REPLICA, PRIMARY);
+      addDelay(PRIMARY, REPLICA);
+      server.getOutputStream().write(2);
+      replica.getOutputStream().write(3);
+      await().until(() -> countDelayedBytes(primaryMachine) * countDelayedBytes(otherMachine) > 0);
+
+      primaryMachine.getLinkControl().removeRules("delay").join();
+      assertThat(replica.getInputStream().read()).isEqualTo(2);
+
+      addDelay(REPLICA, PRIMARY);
+      otherMachine.getLinkControl().removeRules("delay").join();
+      assertThat(server.getInputStream().read()).isEqualTo(3);
+    }
+  }
+
+  /** A step's rules reach the machines of both ends. */
+  private void addDelay(String sender, String receiver) {
+    LinkRule rule =
+        new LinkRule(
+            "delay", Set.of(sender), Set.of(receiver), LinkRule.Kind.DELAY, Duration.ofHours(1));
+    primaryMachine.getLinkControl().addRule(rule).join();
+    otherMachine.getLinkControl().addRule(rule).join();
+  }
+
+  private void removeDelay() {
+    primaryMachine.getLinkControl().removeRules("delay").join();
+    otherMachine.getLinkControl().removeRules("delay").join();
+  }
+
+  private static long countDelayedBytes(ProxyBackend machine) {
+    return machine.getLinkControl().listCounts("delay").join().stream()
+        .mapToLong(LinkCount::count)
+        .sum();
   }
 
   private void assertHeldUntilThePowerReturns(Socket sender, Socket receiver) throws IOException {

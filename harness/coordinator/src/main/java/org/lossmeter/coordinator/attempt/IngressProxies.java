@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ProxyPlan;
 import org.lossmeter.settings.ReplicationMode;
@@ -27,7 +28,7 @@ final class IngressProxies {
   static List<Ingress> listProxies(TrialSettings settings, Set<String> localNames) {
     if (settings.conditions().usesNamespaces()
         || !hasAction(settings, Action.POWER_CUT)
-        || !mayAcknowledgeAlone(settings)) {
+        || !(mayAcknowledgeAlone(settings) || mayDelayBytes(settings))) {
       return List.of();
     }
     List<ProcessSpec> processes = settings.listProcesses();
@@ -42,13 +43,14 @@ final class IngressProxies {
       if (localNames.contains(process.name())) {
         continue;
       }
-      if (process.role() == Role.WORKER) {
+      if (process.role() == Role.WORKER && mayAcknowledgeAlone(settings)) {
         localNodes.forEach(
             node -> proxies.add(new Ingress(ProxyPlan.REMOTE_CLIENTS, new Link(node))));
       }
       process.links().stream()
           .filter(link -> localNodes.contains(link.target()))
-          .forEach(link -> proxies.add(new Ingress(ProxyPlan.REMOTE_PEERS, link)));
+          .forEach(
+              link -> proxies.add(new Ingress(ProxyPlan.formatIngressName(process.name()), link)));
     }
     return new ArrayList<>(proxies);
   }
@@ -58,6 +60,16 @@ final class IngressProxies {
     return settings.replication().mode() == ReplicationMode.ASYNC
         || settings.replication().fallbackTimeout() != null
         || hasAction(settings, Action.CHANGE_SETTING);
+  }
+
+  /**
+   * A cut drops the bytes that a link still holds, which matters if one replica's link is slower
+   * than another's.
+   */
+  private static boolean mayDelayBytes(TrialSettings settings) {
+    return !settings.conditions().computeMaxLatency().equals(settings.conditions().linkLatency())
+        || Stream.of(Action.LINK_DELAY, Action.LINK_LIMIT, Action.LINK_LOSS)
+            .anyMatch(action -> hasAction(settings, action));
   }
 
   private static boolean hasAction(TrialSettings settings, Action action) {

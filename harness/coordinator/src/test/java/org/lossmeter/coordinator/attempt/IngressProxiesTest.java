@@ -11,12 +11,16 @@ import org.lossmeter.settings.TrialSettings;
 
 class IngressProxiesTest {
   private static final String TOOL = " failover-manager";
+  private static final String PEERS = "remote database-2|remote database-3|remote failover-manager";
 
   @ParameterizedTest
   @CsvSource({
-    "power-cut, replication.mode=async, database-1, remote clients|remote peers",
-    "power-cut, replication.fallback_timeout=1s, database-1, remote clients|remote peers",
-    "power-cut, replication.mode=async, database-1 worker-1 worker-2, remote peers",
+    "power-cut, replication.mode=async, database-1, remote clients|" + PEERS,
+    "power-cut, replication.fallback_timeout=1s, database-1, remote clients|" + PEERS,
+    "power-cut, replication.mode=async, database-1 worker-1 worker-2, " + PEERS,
+    "power-cut, 'conditions={sites: {east: [database-1], west: [database-2, database-3]}, site_latency: 5ms}', database-1, "
+        + PEERS,
+    "power-cut, fault.varied=true, database-1, " + PEERS,
     "power-cut, replication.mode=async, database-1 database-2 database-3"
         + TOOL
         + ", remote clients",

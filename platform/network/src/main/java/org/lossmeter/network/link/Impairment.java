@@ -18,7 +18,7 @@ public record Impairment(
     int bytesPerSecond,
     double lossShare,
     List<AtomicLong> counters) {
-  static final Impairment NONE = new Impairment(false, false, 0, 0, 0, List.of());
+  public static final Impairment NONE = new Impairment(false, false, 0, 0, 0, List.of());
 
   public static Impairment combineRules(
       List<LinkRule> rules, Function<String, AtomicLong> counterById) {

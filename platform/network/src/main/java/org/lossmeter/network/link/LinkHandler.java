@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
    * Adds the new handler to {@code channel}, which must not be connected yet. No rule applies
    * before {@link #refreshRules}.
    *
+   * @param latencies returns the minimum delay of the bytes of a sender
    * @param impairments returns the current impairment from a sender to a receiver
    * @param hasPower whether the power lets bytes pass from a sender to a receiver
    */
@@ -55,7 +57,7 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
       Channel channel,
       String self,
       String peer,
-      Duration latency,
+      Function<String, Duration> latencies,
       BiFunction<String, String, Impairment> impairments,
       BiPredicate<String, String> hasPower,
       QueueBudget budget) {
@@ -66,8 +68,10 @@ public final class LinkHandler extends ChannelDuplexHandler implements DirectSoc
     ownContext = channel.pipeline().addFirst(this).context(this);
     BooleanSupplier outboundHasPower = () -> hasPower.test(self, peer);
     DirectSocket.setSendCondition(channel, outboundHasPower);
-    outbound = new OutboundQueue(ownContext, latency, outboundHasPower, budget);
-    inbound = new InboundQueue(ownContext, latency, () -> hasPower.test(peer, self), budget);
+    outbound = new OutboundQueue(ownContext, latencies.apply(self), outboundHasPower, budget);
+    inbound =
+        new InboundQueue(
+            ownContext, latencies.apply(peer), () -> hasPower.test(peer, self), budget);
     channel.closeFuture().addListener(closed -> discardQueues());
   }
 
