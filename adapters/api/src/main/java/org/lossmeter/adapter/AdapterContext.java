@@ -16,6 +16,7 @@ import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.Link;
 
 /**
  * What an adapter needs to reach the nodes. Connections made through {@code dialer} obey link
@@ -113,7 +114,18 @@ public record AdapterContext(
    * agent's proxy if the route has one, and otherwise in the dialer.
    */
   public Endpoint resolveEndpoint(String node) {
-    Endpoint route = plan.resolveRoute(dialer.getSelfName(), node);
-    return route.equals(plan.getProcess(node).address()) ? dialer.openLocalEndpoint(node) : route;
+    return resolveEndpoint(new Link(node));
+  }
+
+  /** Like {@link #resolveEndpoint}, for the {@link Link#ADMIN_PORT} if {@code node} has one. */
+  public Endpoint resolveAdminEndpoint(String node) {
+    return resolveEndpoint(new Link(node, plan.getProcess(node).selectAdminPort()));
+  }
+
+  private Endpoint resolveEndpoint(Link link) {
+    Endpoint route = plan.resolveRoute(dialer.getSelfName(), link.target(), link.port());
+    return route.equals(plan.getProcess(link.target()).resolvePort(link.port()))
+        ? dialer.openLocalEndpoint(link)
+        : route;
   }
 }

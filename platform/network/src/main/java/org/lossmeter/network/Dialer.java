@@ -47,8 +47,8 @@ public final class Dialer implements AutoCloseable {
   private final boolean worker;
   private final Sites sites;
   private final @Nullable ReplyStalls replyStalls;
-  private final Map<String, Endpoint> forwarders = new ConcurrentHashMap<>();
-  private final Map<String, Endpoint> tapForwarders = new ConcurrentHashMap<>();
+  private final Map<Link, Endpoint> forwarders = new ConcurrentHashMap<>();
+  private final Map<Link, Endpoint> tapForwarders = new ConcurrentHashMap<>();
   private @Nullable EventLoopGroup forwarderGroup;
 
   /** {@code selfName} need not be a process of {@code plan}; no rule matches it then. */
@@ -86,7 +86,7 @@ public final class Dialer implements AutoCloseable {
 
   /** Connects to the process named {@code peer}, with {@code handler} last in the pipeline. */
   public ChannelFuture connect(String peer, EventLoop loop, ChannelHandler handler) {
-    return openChannel(peer, loop, channel -> channel.pipeline().addLast(handler));
+    return openChannel(new Link(peer), loop, channel -> channel.pipeline().addLast(handler));
   }
 
   /**
@@ -96,6 +96,12 @@ public final class Dialer implements AutoCloseable {
    */
   public ChannelFuture connectClient(
       String peer, EventLoop loop, ChannelHandler handler, ReplyDelivery delivery) {
+    return connectClient(new Link(peer), loop, handler, delivery);
+  }
+
+  public ChannelFuture connectClient(
+      Link link, EventLoop loop, ChannelHandler handler, ReplyDelivery delivery) {
+    String peer = link.target();
     Consumer<Channel> initializer =
         channel -> {
           SocketDrain.attachChannel(channel, delivery);
@@ -103,14 +109,14 @@ public final class Dialer implements AutoCloseable {
         };
     Endpoint tap = findTap(peer);
     if (tap == null) {
-      return openLink(peer, loop, delivery, initializer);
+      return openLink(link, loop, delivery, initializer);
     }
     if (replyStalls == null) {
-      return openTunnel(peer, tap, openTapTarget(peer), loop, initializer);
+      return openTunnel(peer, tap, openTapTarget(link), loop, initializer);
     }
     // Only a listener of its own tells which link behind the tap belongs to this connection.
     Channel listener =
-        startForwarder(linkLoop -> openLink(peer, linkLoop, delivery, channel -> {}));
+        startForwarder(linkLoop -> openLink(link, linkLoop, delivery, channel -> {}));
     ChannelFuture connected = openTunnel(peer, tap, getEndpoint(listener), loop, initializer);
     connected.channel().closeFuture().addListener(closed -> listener.close());
     return connected;
@@ -123,24 +129,29 @@ public final class Dialer implements AutoCloseable {
    * @throws UncheckedIOException if no port can be bound
    */
   public Endpoint openLocalEndpoint(String peer) {
+    return openLocalEndpoint(new Link(peer));
+  }
+
+  public Endpoint openLocalEndpoint(Link link) {
     return forwarders.computeIfAbsent(
-        peer,
+        link,
         key -> {
-          if (findTap(peer) != null) {
+          if (findTap(link.target()) != null) {
             // Binding blocks, so it cannot be left to the forwarders' own event loop.
-            openTapTarget(peer);
+            openTapTarget(link);
           }
           return getEndpoint(
               startForwarder(
-                  loop -> openChannel(peer, loop, UnusedConnectionReset::attachChannel)));
+                  loop -> openChannel(link, loop, UnusedConnectionReset::attachChannel)));
         });
   }
 
-  private ChannelFuture openChannel(String peer, EventLoop loop, Consumer<Channel> initializer) {
+  private ChannelFuture openChannel(Link link, EventLoop loop, Consumer<Channel> initializer) {
+    String peer = link.target();
     Endpoint tap = findTap(peer);
     return tap == null
-        ? openLink(peer, loop, new ReplyDelivery(), initializer)
-        : openTunnel(peer, tap, openTapTarget(peer), loop, initializer);
+        ? openLink(link, loop, new ReplyDelivery(), initializer)
+        : openTunnel(peer, tap, openTapTarget(link), loop, initializer);
   }
 
   /** The link is emulated behind the tap, so the tap never sees a reply that a rule withholds. */
@@ -177,11 +188,12 @@ public final class Dialer implements AutoCloseable {
   }
 
   private ChannelFuture openLink(
-      String peer, EventLoop loop, ReplyDelivery delivery, Consumer<Channel> initializer) {
-    Endpoint route = plan.resolveRoute(selfName, peer);
-    boolean direct = route.equals(plan.getProcess(peer).address());
+      Link link, EventLoop loop, ReplyDelivery delivery, Consumer<Channel> initializer) {
+    String peer = link.target();
+    Endpoint route = plan.resolveRoute(selfName, peer, link.port());
+    boolean direct = route.equals(plan.getProcess(peer).resolvePort(link.port()));
     return Channels.connect(
-        direct && worker ? plan.resolveLinkEnd(selfName, peer, Link.MAIN_PORT) : route,
+        direct && worker ? plan.resolveLinkEnd(selfName, peer, link.port()) : route,
         loop,
         channel -> {
           if (direct) {
@@ -204,16 +216,16 @@ public final class Dialer implements AutoCloseable {
     return isClientLink(peer) ? plan.settings().load().tap() : null;
   }
 
-  private Endpoint openTapTarget(String peer) {
-    Endpoint target = tapForwarders.get(peer);
+  private Endpoint openTapTarget(Link link) {
+    Endpoint target = tapForwarders.get(link);
     return target != null
         ? target
         : tapForwarders.computeIfAbsent(
-            peer,
+            link,
             key ->
                 getEndpoint(
                     startForwarder(
-                        loop -> openLink(peer, loop, new ReplyDelivery(), channel -> {}))));
+                        loop -> openLink(link, loop, new ReplyDelivery(), channel -> {}))));
   }
 
   private static Endpoint getEndpoint(Channel listener) {

@@ -36,6 +36,11 @@ public record ProcessPlan(
         process.ports().stream().collect(Collectors.toMap(port -> port, port -> addresses.get())));
   }
 
+  /** Returns {@link Link#ADMIN_PORT} if the process has that port, and otherwise the main one. */
+  public String selectAdminPort() {
+    return ports.containsKey(Link.ADMIN_PORT) ? Link.ADMIN_PORT : Link.MAIN_PORT;
+  }
+
   public Endpoint resolvePort(String port) {
     return port.equals(Link.MAIN_PORT)
         ? address

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  */
 final class IsolatedOptions {
   private static final String ADDRESSES =
-      "port|socket|unix_socket|(bind|admin)_address|(admin|extra)_port|networking|name_resolve|proxy_protocol_networks";
+      "port|socket|unix_socket|(bind|admin)_address|(admin|extra)_port|extra_max_connections|networking|name_resolve|proxy_protocol_networks";
   private static final String IDENTITIES =
       "server_id|gtid_domain_id|report_(host|port|user|password)|version(_comment|_suffix)?|user|daemonize";
   static final String PATHS =

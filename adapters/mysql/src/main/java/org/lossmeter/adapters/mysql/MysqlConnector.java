@@ -20,6 +20,7 @@ import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
+import org.lossmeter.settings.ProcessPlan;
 
 /**
  * Connects through MariaDB Connector/J. With one host and no HA mode, it never replays a statement.
@@ -103,7 +104,7 @@ final class MysqlConnector implements SqlConnector {
 
   static MysqlConnector forAdmin(AdapterContext context) {
     return new MysqlConnector(
-        context, context::resolveEndpoint, NodeSchema.ADMIN_USER, ADMIN_SESSION_SQL);
+        context, context::resolveAdminEndpoint, NodeSchema.ADMIN_USER, ADMIN_SESSION_SQL);
   }
 
   static MysqlConnector forCapture(AdapterContext context) {
@@ -118,7 +119,10 @@ final class MysqlConnector implements SqlConnector {
   static MysqlConnector forReads(AdapterContext context) {
     return new MysqlConnector(
         context,
-        node -> context.plan().getProcess(node).address(),
+        node -> {
+          ProcessPlan process = context.plan().getProcess(node);
+          return process.resolvePort(process.selectAdminPort());
+        },
         NodeSchema.ADMIN_USER,
         ADMIN_SESSION_SQL);
   }

@@ -127,7 +127,8 @@ final class MysqlInspection {
       largest =
           new ServerSizes(
               Math.max(largest.cacheBytes(), sizes.cacheBytes()),
-              Math.max(largest.preallocatedBytes(), sizes.preallocatedBytes()));
+              Math.max(largest.preallocatedBytes(), sizes.preallocatedBytes()),
+              Math.max(largest.threadPoolSize(), sizes.threadPoolSize()));
     }
     return largest.equals(ServerSizes.NONE) ? null : largest;
   }

@@ -23,6 +23,7 @@ import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.Link;
 
 /** Creates a node's data directory and option file. No system-wide option file is read. */
 final class MysqlServerSetup implements ServerSetup {
@@ -32,6 +33,8 @@ final class MysqlServerSetup implements ServerSetup {
   static final String RESTART_SCRIPT = "restart.sql";
   private static final String SOCKET_FILE = "server.sock";
   private static final String INSTALL_SCRIPT = "install.sql";
+
+  private static final int MAX_ADMIN_CONNECTION_COUNT = 10_000;
 
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
@@ -189,6 +192,10 @@ final class MysqlServerSetup implements ServerSetup {
     options.put("server_id", Integer.toString(process.number()));
     options.put("bind_address", node.bindHost());
     options.put("port", Integer.toString(process.address().port()));
+    if (process.ports().containsKey(Link.ADMIN_PORT)) {
+      options.put("extra_port", Integer.toString(process.resolvePort(Link.ADMIN_PORT).port()));
+      options.put("extra_max_connections", Integer.toString(MAX_ADMIN_CONNECTION_COUNT));
+    }
     options.put("datadir", directory.resolveServerPath(DATA_DIRECTORY));
     options.put("tmpdir", resolveTemporaryDirectory(directory));
 

@@ -32,7 +32,10 @@ record ServerOptions(
   /** No vendor's default buffer pool or redo log is larger. */
   private static final long DEFAULT_SIZE_BYTES = 128L << 20;
 
-  /** Returns what the buffer pool and the redo log have beyond the vendors' defaults. */
+  /**
+   * Returns what the buffer pool and the redo log have beyond the vendors' defaults, and the size
+   * of a thread pool.
+   */
   ServerSizes computeSizes() {
     long logBytes =
         Math.max(
@@ -47,7 +50,11 @@ record ServerOptions(
       logBytes = DedicatedServerSizes.estimateRedoLogBytes(variables);
     }
     return new ServerSizes(
-        Math.max(0, cacheBytes - DEFAULT_SIZE_BYTES), Math.max(0, logBytes - DEFAULT_SIZE_BYTES));
+        Math.max(0, cacheBytes - DEFAULT_SIZE_BYTES),
+        Math.max(0, logBytes - DEFAULT_SIZE_BYTES),
+        variables.getText("thread_handling").equals("pool-of-threads")
+            ? Math.max(1, variables.getCount("thread_pool_size"))
+            : 0);
   }
 
   private boolean isAutomatic(String sizeName) {

@@ -8,6 +8,7 @@ import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,23 @@ class MysqlAdmissionProbeTest {
     assertThatThrownBy(() -> ProbeSession.probeOnce(unprivileged, NODE_1))
         .hasCauseInstanceOf(PermanentSetupException.class)
         .hasMessageContaining("needs INSERT and SELECT");
+
+    AdmissionProbeCheck.checkProbes(cluster);
+  }
+
+  /** The one waiting commit blocks the only group, which gets no further thread for an hour. */
+  @Test
+  void probesBypassABlockedThreadPool(@TempDir Path directory) throws IOException {
+    cluster.startCluster(
+        directory,
+        "mariadb",
+        "database.settings={thread_handling: pool-of-threads, thread_pool_size: 1}");
+    try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(cluster.getContext()))) {
+      pool.runUpdate(
+          NODE_1,
+          TIMEOUT,
+          session -> session.executeStatement("SET GLOBAL thread_pool_stall_limit = 3600000"));
+    }
 
     AdmissionProbeCheck.checkProbes(cluster);
   }

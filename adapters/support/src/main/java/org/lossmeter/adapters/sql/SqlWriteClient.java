@@ -28,6 +28,7 @@ import org.lossmeter.network.EventLoops;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.topology.Link;
 
 /** Opens load connections through a blocking JDBC driver, with one thread per connection. */
 public final class SqlWriteClient implements WriteClient {
@@ -75,7 +76,7 @@ public final class SqlWriteClient implements WriteClient {
             dialect,
             workload,
             () -> connector.openConnection(node, CONNECT_TIMEOUT),
-            () -> createSocket(node),
+            () -> createSocket(new Link(node)),
             this::startThread,
             loop,
             listener);
@@ -113,7 +114,7 @@ public final class SqlWriteClient implements WriteClient {
         dialer.getPlan(),
         dialect,
         () -> connector.openConnection(node, CONNECT_TIMEOUT),
-        () -> createSocket(node),
+        () -> createSocket(new Link(node, dialer.getPlan().getProcess(node).selectAdminPort())),
         session -> locateNode(node, session),
         loop);
   }
@@ -173,9 +174,9 @@ public final class SqlWriteClient implements WriteClient {
     threadStarter.execute(() -> threadFactory.newThread(task).start());
   }
 
-  private DriverSocket createSocket(String node) {
+  private DriverSocket createSocket(Link link) {
     return new DriverSocket(
-        (handler, delivery) -> dialer.connectClient(node, socketLoops.next(), handler, delivery));
+        (handler, delivery) -> dialer.connectClient(link, socketLoops.next(), handler, delivery));
   }
 
   @Override
