@@ -52,10 +52,10 @@ class MainTest {
   void estimatesTrialWithoutRunningIt() {
     assertThat(
             executeCommand(
-                "trial --dry-run --output OUT --set load.clients=7 --set load.rate=100 --set load.duration=30s --set fault.type=pause"))
+                "trial --dry-run --output OUT --set load.clients=7 --set load.rate=100 --set load.duration=60s --set fault.type=pause"))
         .isZero();
     assertThat(output.toString())
-        .contains("1 round of pause on builtin, with 7 clients and up to 3,000 writes", "of disk");
+        .contains("1 round of pause on builtin, with 7 clients and up to 6,000 writes", "of disk");
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lossmeter.common.fact.ActionProperties;
@@ -27,6 +28,11 @@ public record RoundSchedule(TrialSettings settings) {
   private static final int JITTER_DIVISOR = 10;
 
   private static final Duration READ_AND_RESTORE_ESTIMATE = Duration.ofSeconds(2);
+
+  /** The election and the clients' reconnection; see journal/campaign-tail.md for both figures. */
+  private static final Duration PROMOTION_ESTIMATE = Duration.ofMillis(500);
+
+  private static final Duration RESTART_ESTIMATE = Duration.ofMillis(1_200);
   private static final int ESTIMATE_DRAW_COUNT = 16;
 
   /** The controller ends the rounds when its ledger decisions reach this size. */
@@ -64,6 +70,23 @@ public record RoundSchedule(TrialSettings settings) {
     return first.plusMillis((round - 1) * intervalMillis + jitterMillis);
   }
 
+  /**
+   * Like {@link #computeOffset(int)}, for a load that has these counters at {@code elapsed}. {@code
+   * load.writes} makes up for skipped slots, so the round is postponed by their time, up to the
+   * load's configured duration.
+   */
+  public Duration computeOffset(int round, Duration elapsed, long sentCount, long skippedCount) {
+    LoadSettings load = settings.load();
+    if (load.writes() == null) {
+      return computeOffset(round);
+    }
+    // A burst makes up for skipped slots. Neither counter includes a worker that has not replied.
+    double missingCount =
+        Math.min((double) skippedCount, load.computeSlotsThrough(elapsed.toNanos()) - sentCount);
+    double delayedCount = Math.max(0, Math.min(missingCount, (double) load.writes()));
+    return computeOffset(round).plusMillis(Math.round(1e3 * delayedCount / load.rate()));
+  }
+
   /** Returns the shortest load between a restore and the next round's first step. */
   public Duration computeSteadyTime() {
     if (settings.load().isSaturating()) {
@@ -77,16 +100,10 @@ public record RoundSchedule(TrialSettings settings) {
   /** Returns how long the load probably runs. It does not depend on the seed. */
   public Duration estimateLoadDuration() {
     Duration configured = settings.load().computeDuration();
-    Duration outages = estimateOutage().multipliedBy(settings.fault().count());
+    Duration outages =
+        computeMean(this::estimateDisconnectedTime).multipliedBy(settings.fault().count());
     // load.writes makes up for the slots that outages skip.
     return coverRounds(settings.load().writes() == null ? configured : configured.plus(outages));
-  }
-
-  /** Returns when the first round has probably ended. It does not depend on the seed. */
-  public Duration estimateFirstRoundEnd() {
-    return settings.fault().count() == 1
-        ? estimateRoundDuration().minus(computeSteadyTime()).plus(computeOffset(1))
-        : estimateRoundDuration();
   }
 
   /**
@@ -119,7 +136,7 @@ public record RoundSchedule(TrialSettings settings) {
     return MAX_DECISION_BYTES / Math.max(roundBytes, roundBytes / 2 + workerBytes);
   }
 
-  /** Returns {@code loadDuration}, or the probable length of several rounds if that is longer. */
+  /** Returns {@code loadDuration}, or the probable end of the last round if that is later. */
   public Duration coverRounds(Duration loadDuration) {
     return coverRounds(loadDuration, 1);
   }
@@ -127,13 +144,15 @@ public record RoundSchedule(TrialSettings settings) {
   /** Like {@link #coverRounds(Duration)}, for rounds that take {@code slowdown} times as long. */
   public Duration coverRounds(Duration loadDuration, double slowdown) {
     int count = settings.fault().count();
-    return count == 1
-        ? loadDuration
-        : Collections.max(
-            List.of(
-                loadDuration,
-                Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * slowdown))
-                    .multipliedBy(count)));
+    Duration round = Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * slowdown));
+    // A round's duration includes the steady time before it.
+    Duration firstStep =
+        count == 1 || settings.fault().at() != null
+            ? settings.computeMaxFaultOffset()
+            : computeSteadyTime();
+    return Collections.max(
+        List.of(
+            loadDuration, firstStep.minus(computeSteadyTime()).plus(round.multipliedBy(count))));
   }
 
   /** The load before the first round's steady time, in which the processes compile their code. */
@@ -152,9 +171,9 @@ public record RoundSchedule(TrialSettings settings) {
     return streamSampleRounds().flatMap(List::stream);
   }
 
-  private Duration estimateOutage() {
+  private Duration computeMean(Function<List<FaultStep>, Duration> estimator) {
     return streamSampleRounds()
-        .map(this::estimateDisconnectedTime)
+        .map(estimator)
         .reduce(Duration.ZERO, Duration::plus)
         .dividedBy(ESTIMATE_DRAW_COUNT);
   }
@@ -163,10 +182,13 @@ public record RoundSchedule(TrialSettings settings) {
   private Duration estimateDisconnectedTime(List<FaultStep> steps) {
     List<FaultStep> remainder =
         steps.stream().dropWhile(step -> !step.name().equals(ReferenceStep.NAME)).toList();
+    long restartCount = remainder.stream().filter(step -> step.action() == Action.RESTART).count();
     return remainder.isEmpty() || !remainder.get(0).hasImpact(ActionProperties.Impact.EXIT)
         ? Duration.ZERO
         : Collections.max(
-            List.of(settings.failover().detectionTimeout(), sumWaits(remainder.stream())));
+            List.of(
+                settings.failover().detectionTimeout().plus(PROMOTION_ESTIMATE),
+                sumWaits(remainder.stream()).plus(RESTART_ESTIMATE.multipliedBy(restartCount))));
   }
 
   private static Duration sumWaits(Stream<FaultStep> steps) {
@@ -177,12 +199,27 @@ public record RoundSchedule(TrialSettings settings) {
   }
 
   private Duration estimateRoundDuration() {
-    FailoverSettings failover = settings.failover();
-    Duration waits = sumWaits(streamSampleSteps().filter(step -> !step.awaitsCondition()));
     return computeSteadyTime()
-        .plus(waits.dividedBy(ESTIMATE_DRAW_COUNT))
-        .plus(failover.detectionTimeout())
-        .plus(failover.settleTime())
+        .plus(computeMean(this::estimateFaultDuration))
+        .plus(settings.failover().settleTime())
         .plus(READ_AND_RESTORE_ESTIMATE);
+  }
+
+  /** Returns the time from the first step until the failover, or until the last effect ends. */
+  private Duration estimateFaultDuration(List<FaultStep> steps) {
+    Duration elapsed = Duration.ZERO;
+    Duration effectsEnd = Duration.ZERO;
+    for (FaultStep step : steps) {
+      Duration duration = Objects.requireNonNullElse(step.duration(), Duration.ZERO);
+      if (step.action() == Action.HEAL) {
+        effectsEnd = Duration.ZERO;
+      } else if (step.action() == Action.WAIT) {
+        elapsed = step.awaitsCondition() ? elapsed : elapsed.plus(duration);
+      } else if (step.action() != Action.EXTERNAL) {
+        effectsEnd = Collections.max(List.of(effectsEnd, elapsed.plus(duration)));
+      }
+    }
+    return Collections.max(
+        List.of(effectsEnd, elapsed.plus(settings.failover().detectionTimeout())));
   }
 }

@@ -88,8 +88,17 @@ public record TrialSettings(
     long loadMillis = load.computeDuration().toMillis();
     long drawnMillis =
         new SplittableRandom(seed)
-            .nextLong(Math.min(WARM_UP_MILLIS, loadMillis / 2), loadMillis * 4 / 5 + 1);
+            .nextLong(Math.min(WARM_UP_MILLIS, loadMillis / 2), computeMaxDrawnMillis() + 1);
     return Objects.requireNonNullElse(fault.at(), Duration.ofMillis(drawnMillis));
+  }
+
+  /** Returns the largest {@link #computeFaultOffset} of any seed. */
+  Duration computeMaxFaultOffset() {
+    return Objects.requireNonNullElse(fault.at(), Duration.ofMillis(computeMaxDrawnMillis()));
+  }
+
+  private long computeMaxDrawnMillis() {
+    return load.computeDuration().toMillis() * 4 / 5;
   }
 
   /**

@@ -3,13 +3,13 @@ package org.lossmeter.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.settings.SettingsFixtures.loadOverrides;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
 
 class RoundScheduleTest {
   @ParameterizedTest
@@ -17,7 +17,7 @@ class RoundScheduleTest {
     "load.writes=180000000, split-brain, 50, 50",
     "load.writes=180000000, pause, 50, 50",
     "load.writes=180000000, kill-9, 55, 58",
-    "load.writes=180000000, double-failure, 62, 75",
+    "load.writes=180000000, double-failure, 70, 75",
     "load.duration=50m, double-failure, 50, 50"
   })
   void outagesProlongOnlyALoadOfAFixedWriteCount(
@@ -59,16 +59,40 @@ class RoundScheduleTest {
     assertThat(maxCount).isGreaterThanOrEqualTo(120);
   }
 
-  @Test
-  void writeCountCoversASingleRoundThatOutlastsTheLoad() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "fault.type=split-brain;fault.duration=1h | 3600",
+        "fault.steps=[{action: link-stall, target: primary, duration: 1h}] | 3600",
+        "fault.type=split-brain;fault.duration=1h;load.duration=1h | 6480",
+        "failover.detection_timeout=5m;failover.deadline=20m | 750",
+        "fault.type=split-brain;fault.duration=10m;fault.count=2;load.duration=1h;fault.at=59m | 4740"
+      })
+  void writeCountCoversTheRoundsThatOutlastTheLoad(String overrides, long minSeconds) {
     RoundSchedule schedule =
-        new RoundSchedule(
-            loadOverrides("load.rate=60000", "fault.type=split-brain", "fault.duration=1h"));
+        new RoundSchedule(loadOverrides(("load.rate=60000;" + overrides).split(";")));
 
-    KnownIssue.expectFailure(
-        "single-round-disk-estimate",
-        "to be greater than",
-        () -> assertThat(schedule.estimateWriteCount()).isGreaterThan(60_000L * 3_600));
+    assertThat(schedule.estimateWriteCount() / 60_000).isBetween(minSeconds, minSeconds + 40);
+  }
+
+  /** The load has run for 50 s at 1,000 writes/s. */
+  @ParameterizedTest
+  @CsvSource({
+    "load.writes=100000, 38000, 12000, 12",
+    "load.writes=100000, 41000, 12000, 9",
+    "load.writes=100000, 55000, 2000, 0",
+    "load.writes=100000, 0, 0, 0",
+    "load.writes=20000, 1000, 49000, 20",
+    "load.duration=100s, 38000, 12000, 0"
+  })
+  void roundIsPostponedByTheWritesThatTheLoadWillMakeUpFor(
+      String length, long sentCount, long skippedCount, long expectedSeconds) {
+    RoundSchedule schedule =
+        new RoundSchedule(loadOverrides(length, "load.rate=1000", "fault.count=10"));
+
+    assertThat(schedule.computeOffset(7, Duration.ofSeconds(50), sentCount, skippedCount))
+        .isEqualTo(schedule.computeOffset(7).plusSeconds(expectedSeconds));
   }
 
   private static RoundSchedule createScheduleOfEightSteps(int workerCount) {

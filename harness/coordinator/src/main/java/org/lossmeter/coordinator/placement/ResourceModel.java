@@ -138,10 +138,13 @@ public final class ResourceModel {
               List.of(loadDuration, schedule.coverRounds(Duration.ZERO).plus(restores)));
       setupDuration = SERVER_SETUP_TIME;
     }
-    // A single round does not prolong the load, but can outlast it.
-    return Collections.max(
-            List.of(loadDuration.plus(TRIAL_OVERHEAD), schedule.estimateFirstRoundEnd()))
-        .plus(setupDuration);
+    if (settings.fault().count() == 1) {
+      // The overhead includes a promotion after the configured end of the load.
+      Duration configured = settings.load().computeDuration();
+      return Collections.max(List.of(configured.plus(TRIAL_OVERHEAD), loadDuration))
+          .plus(setupDuration);
+    }
+    return loadDuration.plus(TRIAL_OVERHEAD).plus(setupDuration);
   }
 
   private static boolean hasBuiltinDatabase(TrialSettings settings) {
@@ -164,7 +167,8 @@ public final class ResourceModel {
                       .load()
                       .withDuration(
                           loadDuration.multipliedBy(index).dividedBy(GROWTH_SAMPLE_COUNT)))
-              .withFault(settings.fault().withCount((int) Math.ceil(roundCount * progress)));
+              .withFault(
+                  settings.fault().withAt(null).withCount((int) Math.ceil(roundCount * progress)));
       double share = (double) sumResources(listProcesses(beginning)).diskBytes() / finalBytes;
       initialShare = Math.max(initialShare, (share - progress) / (1 - progress));
     }

@@ -23,7 +23,7 @@ class CampaignEstimateTest {
         .contains(
             "313 trials with 36,145 rounds",
             "finish in 8.00 hours: 43 trials at once",
-            "(8:34:52)");
+            "(8:53:44)");
   }
 
   @Test
@@ -33,14 +33,14 @@ class CampaignEstimateTest {
     String estimate = formatEstimate(capacity, CampaignLimits.NONE);
 
     assertThat(estimate)
-        .contains("staggered starts that a smaller disk gets: 46 trials at once")
-        .containsPattern("without reruns: (7\\.\\d|8\\.0)\\d hours");
+        .contains("staggered starts that a smaller disk gets: 48 trials at once")
+        .contains("without reruns: 8.41 hours");
   }
 
   @Test
   void statesRequirementsEvenIfMachineIsTooSmall() {
     assertThat(formatEstimate(GIGABYTE, new CampaignLimits(100, Duration.ofHours(4))))
-        .contains("finish in 4.00 hours: 97 trials at once", "not enough disk space");
+        .contains("finish in 4.00 hours: 100 trials at once", "not enough disk space");
   }
 
   private String formatEstimate(long diskBytes, CampaignLimits limits) {
