@@ -154,7 +154,7 @@ load:
     meaning: How long the load runs at least. It always continues until the last round has ended
   load.writes:
     type: integer 1
-    meaning: The length of the load as a number of writes, instead of `load.duration`
+    meaning: The length of the load as a number of writes, instead of `load.duration`. Outages prolong such a load, and postpone its later rounds
   load.stages:
     type: list stage
     values: list of `{duration, rate}`

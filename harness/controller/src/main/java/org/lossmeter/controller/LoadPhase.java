@@ -12,6 +12,7 @@ import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.load.LoadStart;
+import org.lossmeter.controller.log.LargeValue;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.round.RoundReport;
@@ -42,7 +43,8 @@ final class LoadPhase {
   private boolean observing;
 
   /** What the controller observed until {@code endMillis}, when the load could stop. */
-  record Report(RoundSequence.End end, List<StepObservation> harnessSteps, long endMillis) {}
+  record Report(RoundSequence.End end, List<StepObservation> harnessSteps, long endMillis)
+      implements LargeValue {}
 
   /** {@code settings} has the rate that the load ran at. */
   record Result(

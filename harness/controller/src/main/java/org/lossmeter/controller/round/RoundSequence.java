@@ -24,6 +24,7 @@ import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.fault.PromotionTerms;
 import org.lossmeter.controller.load.RateReduction;
+import org.lossmeter.controller.log.LargeValue;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.recording.observation.LoadObservation;
@@ -74,7 +75,8 @@ public final class RoundSequence {
       @Nullable RoundReport unreadRound,
       @Nullable String earlyEnd,
       boolean interrupted,
-      @Nullable RoundsFailure failure) {
+      @Nullable RoundsFailure failure)
+      implements LargeValue {
     End(@Nullable RoundReport unreadRound, @Nullable String earlyEnd) {
       this(unreadRound, earlyEnd, false, null);
     }
@@ -266,8 +268,15 @@ public final class RoundSequence {
 
   /** The read and restore of round {@code number} are planned to end at the next steady load. */
   private void monitorOverrun(int number, RoundSchedule schedule, long originMillis) {
-    Duration plannedEnd = schedule.computeOffset(number + 1).minus(schedule.computeSteadyTime());
-    rateReduction.monitorOverrun(number, originMillis + plannedEnd.toMillis());
+    long nextMillis = computePlannedMillis(number + 1, schedule, originMillis);
+    rateReduction.monitorOverrun(number, nextMillis - schedule.computeSteadyTime().toMillis());
+  }
+
+  private long computePlannedMillis(int number, RoundSchedule schedule, long originMillis) {
+    LoadObservation counters = context.workers().getKnownCounters();
+    Duration elapsed = Duration.ofMillis(counters.millis() - originMillis);
+    return originMillis
+        + schedule.computeOffset(number, elapsed, counters.sent(), counters.skipped()).toMillis();
   }
 
   private CompletableFuture<Optional<End>> runRound(
@@ -294,8 +303,7 @@ public final class RoundSequence {
       earliestMillis =
           Math.max(earliestMillis, fullRateMillis.getAsLong() + 2 * LoadWindow.LENGTH_MILLIS);
     }
-    long dueMillis =
-        Math.max(earliestMillis, originMillis + schedule.computeOffset(number).toMillis());
+    long dueMillis = Math.max(earliestMillis, computePlannedMillis(number, schedule, originMillis));
     return round
         .runFault(Math.max(originMillis, start.millis()), dueMillis)
         .thenCompose(

@@ -117,7 +117,9 @@ final class FakeTrial implements RecordingPort, ProgressPort {
                         "replication.mode=semi-sync",
                         "load.workers=1",
                         "load.rate=1000",
-                        "load.duration=12s",
+                        Stream.of(overrides).anyMatch(text -> text.startsWith("load.writes="))
+                            ? "load.writes=12000"
+                            : "load.duration=12s",
                         "fault.at=10s",
                         "failover.detection_timeout=3s",
                         "failover.settle_time=5s",

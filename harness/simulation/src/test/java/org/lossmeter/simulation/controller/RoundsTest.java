@@ -3,6 +3,7 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.controller.port.ReadRequest;
+import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
@@ -39,6 +41,35 @@ class RoundsTest {
     assertThat(trial.worker.closedMarkers)
         .contains("fault", "round-4/fault", "round-4/lossmeter:window");
     assertThat(trial.getObservations().totalLoad().millis()).isGreaterThanOrEqualTo(130_000);
+  }
+
+  /** Each outage of 3 s prolongs the load, by 30 s in all. */
+  @Test
+  void spreadsTheRoundsOverTheWritesOfAProlongedLoad() {
+    FakeTrial trial = createTrial(10, "load.writes=210000");
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().rounds())
+        .extracting(round -> (round.faultStart().sent() + 5_000) / 20_000)
+        .containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+  }
+
+  /** A decision is limited to 1 MiB, and the samples are not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noDecisionHoldsARoundsSamples(boolean readFails) {
+    FakeTrial trial = createTrial(2);
+    if (readFails) {
+      trial.runAt(15_000, () -> trial.worker.stopped = true);
+    }
+    trial.runToRecording();
+
+    assertThat(trial.getObservations().rounds())
+        .allMatch(round -> !round.samples().loadSamples().isEmpty());
+    assertThat(trial.ledger.getDecisions().values())
+        .map(
+            value -> new String(DecisionCompression.decompressValue(value), StandardCharsets.UTF_8))
+        .noneMatch(json -> json.contains("load_samples"));
   }
 
   @Test

@@ -1,0 +1,14 @@
+# The last round's samples were stored in a ledger decision
+
+**Found by** an independent tester (a model), by reading.
+
+**Symptom.** Not seen in a run. A decision has at most 1 MiB, and a round can have 60,000 samples. A larger proposal fails, which would end the attempt after its load as invalid.
+
+**Cause.** A round's report goes to a ledger stream, and its decision only names the entries. But the end of the load and a failure that ends the rounds both contain the last report,
+and were ordinary decisions.
+
+**Fix.** Both are now large values too. No other decision holds samples.
+
+**Cost.** One more commit of the ledger at the end of the load.
+
+**Test.** `RoundsTest.noDecisionHoldsARoundsSamples`.
