@@ -58,6 +58,7 @@ final class Admission {
   private final SlowMachines slowMachines;
   private final TrialShapes shapes = new TrialShapes();
   private final StaggeredStarts staggeredStarts;
+  private final StartOrder startOrder;
   private final DiskProjection disks = new DiskProjection();
   private final Map<String, FailedAttempts> failuresByTrialId = new HashMap<>();
 
@@ -66,11 +67,12 @@ final class Admission {
     this.reservations = reservations;
     this.slowMachines = slowMachines;
     this.staggeredStarts = new StaggeredStarts(shapes, limits.maxParallel());
+    this.startOrder = new StartOrder(shapes, limits.maxParallel());
   }
 
   /** Leaves out trials that cannot finish before the deadline, and those over the limit. */
   List<CampaignTrial> selectTrials(List<CampaignTrial> queued, int runningCount, Duration elapsed) {
-    return queued.stream()
+    return startOrder.sortTrials(queued, Placer.sumCapacity(reservations.listMachines())).stream()
         .filter(
             trial ->
                 limits.deadline() == null
@@ -142,6 +144,7 @@ final class Admission {
   }
 
   void recordStart(Start start, Duration elapsed) {
+    startOrder.recordStart(start.trial);
     staggeredStarts.recordStart(start.trial, start.placement, reservations.listMachines(), elapsed);
     disks.recordStart(
         start.trial.id(), start.placement, shapes.estimateShape(start.trial).growth(), elapsed);
