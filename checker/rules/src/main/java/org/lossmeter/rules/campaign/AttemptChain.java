@@ -57,11 +57,15 @@ public record AttemptChain(Continuation origin, List<AttemptSummary> attempts) {
         : chains.stream().filter(AttemptChain::isOpen).reduce((earlier, later) -> later);
   }
 
-  /** Returns whether the harness ended {@code attempt} between its first round and its last. */
+  /**
+   * Returns whether a failed machine or an interruption ended {@code attempt} between its first
+   * round and its last.
+   */
   public static boolean leavesRounds(AttemptSummary attempt, Expectation expectation) {
     FinishedPart finished = attempt.evidence().finishedPart();
     return expectation != Expectation.CALIBRATION
         && finished != null
+        && !finished.usesRerun()
         && finished.roundCount() < attempt.evidence().rounds().planned();
   }
 
@@ -91,8 +95,11 @@ public record AttemptChain(Continuation origin, List<AttemptSummary> attempts) {
     long conclusiveCount =
         sumOncePerSeed(judged, attempt -> attempt.evidence().rounds().conclusive());
     return judged.stream().anyMatch(attempt -> hasLoss(attempt) || decidesAlone(attempt))
-        || (!interrupted
-            && conclusiveCount * 100 >= (long) origin.plannedRounds() * MIN_CONCLUSIVE_PERCENT);
+        || (!interrupted && isSufficient(conclusiveCount, origin.plannedRounds()));
+  }
+
+  static boolean isSufficient(long conclusiveCount, int plannedCount) {
+    return conclusiveCount * 100 >= (long) plannedCount * MIN_CONCLUSIVE_PERCENT;
   }
 
   /** Attempts with one seed draw the same rounds, so only the largest of them counts. */
@@ -107,7 +114,7 @@ public record AttemptChain(Continuation origin, List<AttemptSummary> attempts) {
         .sum();
   }
 
-  /** The chain has rounds left, and the harness ended each of its attempts that ran any. */
+  /** The chain has rounds left, and each of its attempts that ran any ended early. */
   private boolean isOpen() {
     List<AttemptSummary> judged = listJudgedAttempts();
     return !judged.isEmpty()

@@ -40,8 +40,9 @@ public final class AttemptRules {
             ? SampleRules.tallyFindings(plannedCount, result, stoppedByHarness)
             : SampleRules.tallyRounds(
                 plannedCount, result.rounds(), round -> SampleRules.classifyRound(result, round));
-    return AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate)
-        .withFinishedPart(findFinishedPart(result));
+    AttemptEvidence evidence =
+        AttemptEvidence.of(result, faultBegan, stoppedByHarness, rounds, measuredRate);
+    return evidence.withFinishedPart(findFinishedPart(result, evidence));
   }
 
   public static boolean wasStoppedByHarness(TrialResult result) {
@@ -50,15 +51,17 @@ public final class AttemptRules {
         || result.reasons().contains(Reason.LEDGER_MAJORITY_LOST);
   }
 
-  /** A valid attempt also has one if an interruption or a failed machine ended its rounds. */
-  private static @Nullable FinishedPart findFinishedPart(TrialResult result) {
+  /** A valid attempt also has one if its rounds ended early. */
+  private static @Nullable FinishedPart findFinishedPart(
+      TrialResult result, AttemptEvidence evidence) {
     List<Round> finished = result.keptRounds();
+    boolean usesRerun = false;
     Observations observed = Objects.requireNonNull(result.trial()).observations();
-    if (result.verdict() != Verdict.INVALID
-        && observed != null
-        && (observed.interrupted()
-            || SampleRules.wasDisturbedByMachine(
-                result, result.rounds().get(result.rounds().size() - 1)))) {
+    if (result.verdict() != Verdict.INVALID && observed != null) {
+      usesRerun =
+          !observed.interrupted()
+              && !SampleRules.wasDisturbedByMachine(
+                  result, result.rounds().get(result.rounds().size() - 1));
       finished =
           result.rounds().stream()
               .filter(round -> round.number() <= observed.rounds().size())
@@ -68,6 +71,9 @@ public final class AttemptRules {
                       round.verdict().isConclusive()
                           || !SampleRules.wasDisturbedByMachine(result, round))
               .toList();
+      if (usesRerun && (observed.earlyEnd() == null || !isContinuable(evidence, finished))) {
+        return null;
+      }
     }
     // An unread round that found a loss is conclusive, so its repetition would count twice.
     int unreadLossCount =
@@ -79,7 +85,18 @@ public final class AttemptRules {
             finished.size() + unreadLossCount,
             finished.stream()
                 .flatMap(round -> Stream.ofNullable(round.counts()))
-                .reduce(Counts.ZERO, Counts::add));
+                .reduce(Counts.ZERO, Counts::add),
+            usesRerun);
+  }
+
+  /** Returns whether the attempt found nothing, and its remaining rounds can complete the trial. */
+  private static boolean isContinuable(AttemptEvidence evidence, List<Round> finished) {
+    RoundTally rounds = evidence.rounds();
+    int plannedCount = evidence.describeOrigin().plannedRounds();
+    int inconclusiveCount = Lists.countMatches(finished, round -> !round.verdict().isConclusive());
+    return rounds.withLoss() + rounds.unresolved() == 0
+        && finished.size() < rounds.planned()
+        && AttemptChain.isSufficient(plannedCount - inconclusiveCount, plannedCount);
   }
 
   /** Returns whether the attempt found a loss, or enough of its own rounds are conclusive. */

@@ -10,6 +10,7 @@ import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.IdentitySet;
@@ -24,6 +25,7 @@ import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.CampaignRow;
 import org.lossmeter.result.Expectation;
+import org.lossmeter.result.FinishedPart;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.result.TrialSummary;
 import org.lossmeter.result.Verdict;
@@ -184,9 +186,36 @@ class RoundCampaignTest {
     assertThat(lossRows).allMatch(CampaignRow::unplannedDatabaseFault);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,30", "12,30", "13,"})
+  void roundsThatEndedEarlyAreContinuedWhileTheyCanCompleteTheTrial(
+      int missedCount, Integer expectedCount) {
+    RoundsBuilder builder = runRounds(missedCount, 30);
+    builder.earlyEnd = "the cluster was degraded before round 31";
+
+    FinishedPart finished = AttemptRules.assessAttempt(builder.reconcile(), null).finishedPart();
+
+    assertThat(finished == null ? null : finished.roundCount()).isEqualTo(expectedCount);
+    assertThat(finished == null || finished.usesRerun()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ACKNOWLEDGED", "UNCOVERED"})
+  void earlyEndAfterALossOrAnUnresolvedRoundIsNotContinued(Outcome absentOutcome) {
+    RoundsBuilder builder = runRounds(0, 30);
+    builder.earlyEnd = "the cluster was degraded before round 31";
+    TrialResult result = builder.reconcile(builder.sendWrites(1, absentOutcome));
+
+    assertThat(AttemptRules.assessAttempt(result, null).finishedPart()).isNull();
+  }
+
   private static RoundsBuilder runRounds(int missedCount) {
+    return runRounds(missedCount, ROUND_COUNT);
+  }
+
+  private static RoundsBuilder runRounds(int missedCount, int runCount) {
     RoundsBuilder builder =
-        new RoundsBuilder(ROUND_COUNT, 1).addCleanRounds(ROUND_COUNT - missedCount);
+        new RoundsBuilder(ROUND_COUNT, 1).addCleanRounds(runCount - missedCount);
     builder.effectCount = 0;
     return builder.addCleanRounds(missedCount);
   }

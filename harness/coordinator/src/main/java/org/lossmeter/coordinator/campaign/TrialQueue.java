@@ -362,7 +362,8 @@ final class TrialQueue {
   }
 
   /**
-   * An attempt that is continued uses no rerun. It has finished a round, so the trial still ends.
+   * An attempt that a failed machine or an interruption ended uses no rerun if it is continued. It
+   * has finished a round, so the trial still ends.
    */
   private boolean needsAttempt(Entry entry) {
     Collection<AttemptSummary> attempts = entry.finished.values();

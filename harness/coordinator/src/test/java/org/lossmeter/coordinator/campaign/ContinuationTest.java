@@ -26,6 +26,7 @@ import org.lossmeter.settings.LoadStage;
 class ContinuationTest {
   private static final String TRIAL_ID = "0001-a-pause";
 
+  private boolean usesRerun;
   private TrialQueue queue = createQueue("load.duration: 120s", "");
 
   @Test
@@ -38,6 +39,17 @@ class ContinuationTest {
     assertThat(getNext().settings().fault().count()).isEqualTo(2);
 
     runAttempt(2, 0);
+    assertThat(queue.listQueuedTrials()).isEmpty();
+  }
+
+  @Test
+  void continuationAfterAnEarlyEndWithoutAFailedMachineUsesARerun() {
+    queue = createQueue("load.duration: 120s", "max_reruns: 1,");
+    usesRerun = true;
+    runAttempt(7, 0);
+    assertThat(getNext().settings().fault().count()).isEqualTo(5);
+
+    runAttempt(3, 0);
     assertThat(queue.listQueuedTrials()).isEmpty();
   }
 
@@ -130,7 +142,8 @@ class ContinuationTest {
             .withStoppedByHarness(true)
             .withRounds(
                 new RoundTally(trial.settings().fault().count(), roundCount, 0, 0, 0, 0, 0, 0, 0))
-            .withFinishedPart(roundCount == 0 ? null : new FinishedPart(roundCount, counts))
+            .withFinishedPart(
+                roundCount == 0 ? null : new FinishedPart(roundCount, counts, usesRerun))
             .withContinuation(Continuation.parseLabels(trial.continuationLabels()));
     queue.recordResult(
         new AttemptKey(TRIAL_ID, number, "id" + number),
