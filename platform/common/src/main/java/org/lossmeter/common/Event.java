@@ -43,8 +43,12 @@ public record Event(String source, String kind, String node, Map<String, String>
   }
 
   public Event withNumber(String key, long value) {
+    String text = Long.toString(value);
+    if (text.equals(details.get(key))) {
+      return this;
+    }
     Map<String, String> changed = new TreeMap<>(details);
-    changed.put(key, Long.toString(value));
+    changed.put(key, text);
     return new Event(source, kind, node, changed);
   }
 

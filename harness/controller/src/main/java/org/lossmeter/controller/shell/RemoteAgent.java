@@ -30,6 +30,7 @@ final class RemoteAgent implements AgentPort {
   private final int controllerGeneration;
   private final SegmentEncoder encoder;
   private final Path dataDirectory;
+  private final EventTransfer events;
 
   RemoteAgent(
       AgentClient client,
@@ -43,6 +44,7 @@ final class RemoteAgent implements AgentPort {
     this.agent = client.getApi();
     this.attemptId = attemptId;
     this.encoder = encoder;
+    this.events = new EventTransfer(agent, attemptId);
   }
 
   @Override
@@ -148,6 +150,6 @@ final class RemoteAgent implements AgentPort {
 
   @Override
   public CompletableFuture<List<Event>> readEvents(Uptime origin) {
-    return new EventTransfer(agent, attemptId).readEvents(origin);
+    return events.readEvents(origin);
   }
 }

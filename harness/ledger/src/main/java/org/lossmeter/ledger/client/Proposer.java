@@ -27,6 +27,10 @@ final class Proposer {
   private final Quorum<Status> promises;
   private final CompletableFuture<Void> prepared = new CompletableFuture<>();
   private final Map<String, Decree> decrees = new TreeMap<>();
+
+  /** The decrees that had no majority at the last resend, and the later ones. */
+  private final Map<String, Decree> pendingDecrees = new TreeMap<>();
+
   private long totalValueBytes;
 
   private record Decree(
@@ -110,16 +114,15 @@ final class Proposer {
   }
 
   void resendProposals() {
-    for (Decree decree : decrees.values()) {
-      if (!decree.result().isDone()) {
-        network.broadcast(new Accept(decree.proposal()));
-      }
-    }
+    pendingDecrees.values().removeIf(decree -> decree.result().isDone());
+    pendingDecrees.values().forEach(decree -> network.broadcast(new Accept(decree.proposal())));
   }
 
   private void proposeValue(String key, byte[] value) {
     Proposal proposal = new Proposal(key, controllerId, value);
-    decrees.put(key, new Decree(proposal, new Quorum<>(nodeCount), new CompletableFuture<>()));
+    Decree decree = new Decree(proposal, new Quorum<>(nodeCount), new CompletableFuture<>());
+    decrees.put(key, decree);
+    pendingDecrees.put(key, decree);
     totalValueBytes += value.length;
     network.broadcast(new Accept(proposal));
   }
