@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Failures;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.ProcessFailure;
@@ -164,14 +165,14 @@ final class AttemptMonitor {
   private void judgeSegments() throws IOException {
     if (!checkerFailed) {
       try {
-        state.segments.judgeSegments();
+        state.segments.judgeSegments(SegmentCopier.POLL_TIMEOUT);
       } catch (RuntimeException e) {
         checkerFailed = true;
         context
             .log()
             .accept(
                 "Warning: findings appear only at the attempt's end, because judging its segments failed: "
-                    + e);
+                    + Failures.unwrapFailure(e));
       }
     }
   }

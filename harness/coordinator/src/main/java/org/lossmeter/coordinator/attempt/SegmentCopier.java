@@ -9,7 +9,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
@@ -17,10 +21,13 @@ import org.lossmeter.common.Json;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.SegmentStore;
 import org.lossmeter.coordinator.fleet.FailedCallException;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.DamagedRecordingException;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.recording.history.SegmentIndex;
+import org.lossmeter.recording.history.SegmentSource;
 import org.lossmeter.rules.history.RunningFindings;
 
 /**
@@ -32,11 +39,11 @@ final class SegmentCopier {
   static final String FINDINGS_DIRECTORY = "round-findings";
 
   /** A poll must return before the agents stop the attempt for lack of contact. */
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * A resumed campaign has a backlog of every round of every attempt. Judging those at once would
-   * delay the polls until the agents stop the attempts, so only a few threads do, for a time each.
+   * leave no processor to the polls, so only a few threads do, for a time each.
    */
   private static final Semaphore BACKLOG_PERMITS =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
@@ -46,12 +53,14 @@ final class SegmentCopier {
   private static final int COLLECTION_PASS_COUNT = 2;
 
   private final Semaphore backlogPermits;
+  private final Executor executor;
   private final Path directory;
   private final AttemptAgents agents;
   private final RunningFindings checker = new RunningFindings();
   private final Map<Endpoint, Integer> copiedCounts = new HashMap<>();
   private @Nullable SegmentStore store;
   private boolean copiesDeleted;
+  private CompletableFuture<Void> judgment = CompletableFuture.completedFuture(null);
   private volatile Findings findings = new Findings(List.of(), Set.of(), 0);
 
   /**
@@ -59,11 +68,26 @@ final class SegmentCopier {
    */
   record Findings(List<RoundFindings> rounds, Set<Integer> shortfallRounds, int segmentCount) {}
 
-  SegmentCopier(Path attemptDirectory, AttemptAgents agents) {
-    this(attemptDirectory, agents, BACKLOG_PERMITS);
+  /** The segments that {@code store} had at one time, while polls add further ones. */
+  private record Snapshot(SegmentStore store, SegmentIndex index) implements SegmentSource {
+    @Override
+    public SegmentIndex getIndex() {
+      return index;
+    }
+
+    @Override
+    public Recording loadSegment(SegmentId id) {
+      return store.loadSegment(id);
+    }
   }
 
-  SegmentCopier(Path attemptDirectory, AttemptAgents agents, Semaphore backlogPermits) {
+  SegmentCopier(Path attemptDirectory, AttemptAgents agents) {
+    this(attemptDirectory, agents, BACKLOG_PERMITS, BlockingTasks.EXECUTOR);
+  }
+
+  SegmentCopier(
+      Path attemptDirectory, AttemptAgents agents, Semaphore backlogPermits, Executor executor) {
+    this.executor = executor;
     this.backlogPermits = backlogPermits;
     this.directory = attemptDirectory;
     this.agents = agents;
@@ -94,19 +118,34 @@ final class SegmentCopier {
     }
   }
 
-  /** Updates the findings, but keeps the earlier ones until the checker has caught up. */
-  void judgeSegments() throws IOException {
-    SegmentIndex index = openStore().getIndex();
-    if (copiesDeleted || index.countIds() <= findings.segmentCount()) {
+  /**
+   * Has another thread update the findings, because an anomaly makes the checker judge all rounds
+   * again. Waits for it only if this call started it, and at most for {@code timeout}.
+   *
+   * @throws CompletionException if the checker has failed
+   */
+  void judgeSegments(Duration timeout) throws IOException {
+    Snapshot segments = new Snapshot(openStore(), openStore().getIndex());
+    if (copiesDeleted || !judgment.isDone()) {
       return;
     }
+    judgment.join();
+    if (segments.index.countIds() > findings.segmentCount()) {
+      judgment = CompletableFuture.runAsync(() -> updateFindings(segments), executor);
+      judgment.copy().completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    }
+  }
+
+  /** Keeps the earlier findings until the checker has caught up. */
+  private void updateFindings(Snapshot segments) {
+    SegmentIndex index = segments.index;
     if (checker.countPendingRounds(index) <= MAX_UNTHROTTLED_ROUNDS) {
-      writeFindings(checker.judgeNewSegments(openStore()));
+      writeFindings(checker.judgeNewSegments(segments));
     } else if (backlogPermits.tryAcquire()) {
       try {
         long endNanos = System.nanoTime() + BACKLOG_TIME_SLICE.toNanos();
         do {
-          writeFindings(checker.judgeNewSegments(openStore(), 1));
+          writeFindings(checker.judgeNewSegments(segments, 1));
         } while (checker.countPendingRounds(index) > 0 && System.nanoTime() - endNanos < 0);
       } finally {
         backlogPermits.release();
@@ -118,7 +157,10 @@ final class SegmentCopier {
     }
   }
 
-  private void writeFindings(List<RoundFindings> rounds) {
+  private synchronized void writeFindings(List<RoundFindings> rounds) {
+    if (copiesDeleted) {
+      return;
+    }
     for (RoundFindings round : rounds) {
       AdvisoryFiles.tryReplace(
           directory
@@ -162,7 +204,7 @@ final class SegmentCopier {
   }
 
   /** Deletes the copies, which a committed recording supersedes. Later polls copy no more. */
-  void deleteCopies() throws IOException {
+  synchronized void deleteCopies() throws IOException {
     copiesDeleted = true;
     openStore().deleteFiles();
     FileUtils.deleteDirectory(directory.resolve(FINDINGS_DIRECTORY).toFile());

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,13 +21,14 @@ import org.lossmeter.rules.history.SyntheticHistory;
 class SegmentCopierTest {
   private final Semaphore backlogPermits = new Semaphore(0);
 
+  private Executor executor = Runnable::run;
   @TempDir Path directory;
 
   @Test
   void newRoundsNeedNoPermit() throws IOException {
     SegmentCopier copier = createCopier(2);
 
-    copier.judgeSegments();
+    copier.judgeSegments(Duration.ZERO);
 
     assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(2 * 7);
   }
@@ -33,14 +37,14 @@ class SegmentCopierTest {
   void backlogDelaysNoPollWhileOtherAttemptsCatchUp() throws IOException {
     SegmentCopier copier = createCopier(5);
 
-    copier.judgeSegments();
+    copier.judgeSegments(Duration.ZERO);
     assertThat(copier.getFindings().segmentCount()).isZero();
     assertThat(directory.resolve(SegmentCopier.FINDINGS_DIRECTORY)).doesNotExist();
 
     backlogPermits.release();
     // Each poll with a permit judges at least one round.
     for (int index = 0; index < 5; index++) {
-      copier.judgeSegments();
+      copier.judgeSegments(Duration.ZERO);
     }
     assertThat(copier.getFindings().segmentCount()).isEqualTo(5);
     assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(5 * 7);
@@ -50,11 +54,40 @@ class SegmentCopierTest {
   @Test
   void recordingSupersedesABacklog() throws IOException {
     SegmentCopier copier = createCopier(5);
-    copier.judgeSegments();
+    copier.judgeSegments(Duration.ZERO);
     backlogPermits.release();
 
     copier.deleteCopies();
-    copier.judgeSegments();
+    copier.judgeSegments(Duration.ZERO);
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void slowCheckerDelaysNoPoll() throws IOException {
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    SegmentCopier copier = createCopier(2);
+
+    copier.judgeSegments(Duration.ZERO);
+    copier.judgeSegments(Duration.ofDays(1));
+    assertThat(copier.getFindings().segmentCount()).isZero();
+    assertThat(tasks).hasSize(1);
+
+    tasks.get(0).run();
+    assertThat(RoundFindings.sumLossBounds(copier.getFindings().rounds()).lower()).isEqualTo(2 * 7);
+  }
+
+  @Test
+  void recordingSupersedesASlowChecker() throws IOException {
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    SegmentCopier copier = createCopier(2);
+    copier.judgeSegments(Duration.ZERO);
+
+    copier.deleteCopies();
+    tasks.get(0).run();
+    copier.judgeSegments(Duration.ZERO);
 
     assertThat(directory).isEmptyDirectory();
   }
@@ -69,6 +102,6 @@ class SegmentCopierTest {
           Files.write(directory.resolve("upload"), SyntheticHistory.encodeSegment(segment)));
     }
     return new SegmentCopier(
-        directory, new AttemptAgents(null, "attempt", List.of()), backlogPermits);
+        directory, new AttemptAgents(null, "attempt", List.of()), backlogPermits, executor);
   }
 }
