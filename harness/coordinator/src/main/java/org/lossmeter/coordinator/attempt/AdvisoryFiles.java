@@ -25,4 +25,14 @@ final class AdvisoryFiles {
       return false;
     }
   }
+
+  /** Makes {@code file} durable if it exists, once no poll can be delayed by that. */
+  static void trySync(Path file) {
+    try {
+      DurableFiles.sync(file);
+      DurableFiles.syncParent(file);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(AdvisoryFiles.class).debug("Cannot sync {}", file, e);
+    }
+  }
 }

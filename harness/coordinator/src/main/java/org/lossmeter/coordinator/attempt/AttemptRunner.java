@@ -163,6 +163,10 @@ public final class AttemptRunner {
     if (monitor != null) {
       monitor.pollStatuses();
       monitor.releaseMachines();
+      // A resumed campaign writes these again only for a running attempt.
+      for (String name : List.of(ProcessList.FILE_NAME, TOKEN_FILE_NAME, CERTIFICATE_FILE_NAME)) {
+        AdvisoryFiles.trySync(directory.resolve(name));
+      }
     }
   }
 
