@@ -1,11 +1,13 @@
 """Prints one JSON line per collected attempt of a campaign: its machines, timeline, verdicts, costs and latencies.
 
-Run it on the coordinator's machine, because an attempt's start and collection are the modification times of its files.
+Run it on the coordinator's machine, because an attempt's start and collection are the times of its files there. The
+other times count back from the collection by monotonic durations, so the agents' clocks do not affect them.
 """
 
 import argparse
 import json
 import re
+import subprocess
 from collections import Counter
 from datetime import datetime
 from itertools import pairwise
@@ -14,6 +16,8 @@ from typing import Any
 
 PROGRESS_LINE = re.compile(r"^(\S+) .*AgentProgress - (\w+): (?:round \d+ of \d+: )?(.*)$", re.MULTILINE)
 ACTIVITY_PARAMETERS = re.compile(r"(?<=^fault step).*|(?<=^writing).*")
+# A longer time between two progress lines is a jump of the agent's clock.
+MAX_ACTIVITY_SECONDS = 600
 CONCLUSIVE_VERDICTS = ("zero_loss", "loss")
 
 
@@ -21,33 +25,50 @@ def read_json(file: Path) -> dict[str, Any]:
     return json.loads(file.read_text()) if file.exists() else {}
 
 
-def read_timeline(controller_logs: list[Path]) -> tuple[dict[str, float], Counter[str]]:
-    """Returns the Unix time at which each phase began, and the seconds that each activity of the load took."""
-    lines = [line for log in controller_logs for line in PROGRESS_LINE.findall(log.read_text())]
-    entries = [(datetime.fromisoformat(time).timestamp(), phase, activity) for time, phase, activity in lines]
-    entries.sort(key=lambda entry: entry[0])
+def sum_activities(controller_logs: list[Path]) -> Counter[str]:
+    """Returns the seconds that each activity of the load took."""
     seconds_by_activity: Counter[str] = Counter()
-    for (start, phase, activity), (end, _, _) in pairwise(entries):
-        if phase == "LOAD":
-            seconds_by_activity[ACTIVITY_PARAMETERS.sub("", activity)] += round(end - start, 3)
-    return {phase.lower(): time for time, phase, _ in reversed(entries)}, seconds_by_activity
+    for log in controller_logs:
+        for (start, phase, activity), (end, _, _) in pairwise(PROGRESS_LINE.findall(log.read_text())):
+            seconds = (datetime.fromisoformat(end) - datetime.fromisoformat(start)).total_seconds()
+            if phase == "LOAD" and 0 <= seconds <= MAX_ACTIVITY_SECONDS:
+                seconds_by_activity[ACTIVITY_PARAMETERS.sub("", activity)] += round(seconds, 3)
+    return seconds_by_activity
+
+
+def read_start_time(directory: Path) -> float:
+    """A resumed campaign writes attempt.json again, so that file serves only where directories have no birth time."""
+    birth_text = subprocess.check_output(["stat", "--format=%W", directory], text=True)
+    return int(birth_text) or (directory / "attempt.json").stat().st_mtime
+
+
+def compute_times(directory: Path, result: dict[str, Any], metrics: dict[str, Any]) -> dict[str, float]:
+    """Returns the Unix time at which each phase began, as far as the attempt's controller finished it."""
+    last_file = directory / ("metrics.json" if metrics else "summary.json")
+    collected_time = last_file.stat().st_mtime - (metrics.get("teardown_millis") or 0) / 1e3
+    times = {"started": read_start_time(directory), "collected": collected_time}
+    phase_millis = metrics.get("phase_millis", {})
+    total_load = (result["trial"].get("observations") or {}).get("total_load")
+    if total_load and "recording" in phase_millis:
+        read_millis = phase_millis.get("seal", 0) + phase_millis.get("final_read", 0)
+        # A coordinator that was resumed after the load did not see its end.
+        end_millis = metrics.get("load_end_to_verdict_millis") or read_millis + phase_millis["recording"]
+        times["seal"] = collected_time - end_millis / 1e3
+        times["load"] = times["seal"] - total_load["millis"] / 1e3
+        times["recording"] = min(collected_time, times["seal"] + read_millis / 1e3)
+    return times
 
 
 def extract_attempt(directory: Path) -> dict[str, Any]:
     attempt, result, metrics = (read_json(directory / f"{name}.json") for name in ("attempt", "result", "metrics"))
-    phase_start_times, seconds_by_activity = read_timeline(list(directory.glob("logs/**/controller/output.log")))
     rounds = result.get("rounds", []) + result.get("kept_rounds", [])
     return {
         "name": directory.name,
         "labels": attempt["labels"],
         "fault": result["fault"],
         "placement": attempt["placement"],
-        "times": {
-            "started": (directory / "attempt.json").stat().st_mtime,
-            **phase_start_times,
-            "collected": (directory / "summary.json").stat().st_mtime,
-        },
-        "seconds_by_activity": seconds_by_activity,
+        "times": compute_times(directory, result, metrics),
+        "seconds_by_activity": sum_activities(list(directory.glob("logs/**/controller/output.log"))),
         "verdict": result["verdict"],
         "reason_details": result["reason_details"][:3],
         "round_verdicts": Counter(entry["verdict"] for entry in rounds),

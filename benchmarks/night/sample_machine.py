@@ -11,6 +11,8 @@ from pathlib import Path
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 PROC = Path("/proc")
+# Later jumps of the wall clock do not change the samples' times.
+BOOT_TIME = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def read_rows(name: str) -> list[list[str]]:
@@ -42,7 +44,7 @@ def read_sample(data_directory: Path) -> dict[str, object]:
     disks = [row for row in read_rows("diskstats") if Path("/sys/block", row[2], "device").exists()]
     interfaces = read_rows("net/dev")[2:]
     return {
-        "time": round(time.time(), 1),
+        "time": round(BOOT_TIME + time.clock_gettime(time.CLOCK_BOOTTIME), 1),
         "cores": os.cpu_count(),
         "cpu_ticks": dict(zip(CPU_STATES, map(int, read_rows("stat")[0][1:]))),
         "foreign_cpu_ticks": read_foreign_cpu_ticks(),
