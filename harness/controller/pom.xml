@@ -20,5 +20,11 @@
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-rules</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-common</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

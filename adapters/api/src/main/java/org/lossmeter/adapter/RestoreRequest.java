@@ -21,6 +21,7 @@ public record RestoreRequest(
     NodeProcess process,
     String primary,
     String cursor,
+    ExpectedRows expected,
     int round,
     Consumer<RestoreObservation> listener) {
   /**
@@ -31,6 +32,12 @@ public record RestoreRequest(
    */
   public void reportObservation(RestoreObservation.Kind kind, long rowCount, String detail) {
     listener.accept(new RestoreObservation(round, node.name(), kind, rowCount, detail));
+  }
+
+  /** Reports the application's rows that the running node has lost. Call it before any repair. */
+  public void checkApplicationRows() {
+    new DamageCheck(context, round, node.name(), primary, cursor, expected, listener)
+        .checkApplicationRows();
   }
 
   /** Kills the node, which cannot be repaired because of {@code cause}, and reports the rebuild. */

@@ -35,6 +35,7 @@ import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.HookedAction;
 
 /** The agent that runs the controller and the hooks of an attempt on an attached cluster. */
 class ClusterOwnerTest extends AgentFixture {
@@ -75,12 +76,16 @@ class ClusterOwnerTest extends AgentFixture {
                             nodes,
                             "password_file",
                             "password",
+                            "actions",
+                            Map.of("restore", "restore"),
                             "cleanup_hook",
                             "cleanup")),
                     "hooks",
                     Map.of(
                         "fault",
                         createLogCommand("fault"),
+                        "restore",
+                        createLogCommand("$LOSSMETER_STEP"),
                         "print",
                         List.of("cat", directory.resolve("password").toString()),
                         "cleanup",
@@ -151,6 +156,21 @@ class ClusterOwnerTest extends AgentFixture {
     assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).isFalse();
     Files.createFile(directory.resolve(FakeAdapter.BUSY_FILE));
     assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).isTrue();
+  }
+
+  @Test
+  void repeatedRestoreRunsItsHookAgainOnlyAfterAFailure() throws IOException {
+    // The hook cannot append to a directory.
+    Files.delete(hookLog);
+    Files.createDirectory(hookLog);
+    assertThatThrownBy(() -> runRestoreHook(1)).hasMessageContaining("exited with code");
+    Files.delete(hookLog);
+
+    runRestoreHook(1);
+    runRestoreHook(1);
+    runRestoreHook(2);
+
+    assertThat(hookLog).hasContent("restore-1\nrestore-2");
   }
 
   @Test
@@ -364,6 +384,12 @@ class ClusterOwnerTest extends AgentFixture {
 
   private static boolean reserveCluster(AgentApi agent) {
     return agent.reserveCluster(GENERATION, "staging").join();
+  }
+
+  private void runRestoreHook(int round) {
+    Map<String, String> variables =
+        Map.of("cluster", "staging", "step", HookedAction.formatRestoreStep(round));
+    api.runHook(ATTEMPT_ID, 0, "actions:restore", variables, HOOK_TIMEOUT).join();
   }
 
   private boolean assignCluster() {

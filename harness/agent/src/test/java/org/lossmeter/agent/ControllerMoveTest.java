@@ -36,7 +36,7 @@ class ControllerMoveTest extends AgentFixture {
             api.revertFaults(ATTEMPT_ID, 0, ""),
             api.discardFrom(ATTEMPT_ID, 0, APPENDER),
             api.runHook(ATTEMPT_ID, 0, "fault", Map.of(), Duration.ofMinutes(1)),
-            api.restoreNode(ATTEMPT_ID, 0, 1, SHELL, APPENDER, ""),
+            api.restoreNode(ATTEMPT_ID, 0, 1, SHELL, APPENDER, "", new byte[0]),
             api.finishWorkers(ATTEMPT_ID, 0))) {
       assertThatThrownBy(reply::join).hasMessageContaining("was replaced by one of generation 1");
     }

@@ -100,6 +100,9 @@ public interface AgentApi {
   /** Deletes the attempt's tables or keys from an attached cluster, on {@code primary}. */
   CompletableFuture<Void> deleteProbeData(long generation, String attemptId, String primary);
 
+  /** Like {@link #deleteProbeData} after the attempt's stop, on the only primary at that time. */
+  CompletableFuture<Void> retryProbeDataDeletion(long generation, String attemptId);
+
   /** Kills the processes and refuses later commits. The plan, logs and recording stay. */
   CompletableFuture<Void> stopAttempt(long generation, String attemptId, boolean keepData);
 
@@ -238,7 +241,8 @@ public interface AgentApi {
   /**
    * Runs {@link org.lossmeter.adapter.NodeLauncher#restoreNode} for a local node. It may delete the
    * node's data, so it is refused unless {@code primary} accepts writes and {@code node} does not.
-   * Does nothing to a node of an attached cluster.
+   *
+   * @param expectedRows see {@link org.lossmeter.adapter.ExpectedRows#encodeRows}
    */
   CompletableFuture<Void> restoreNode(
       String attemptId,
@@ -246,7 +250,12 @@ public interface AgentApi {
       int round,
       String node,
       String primary,
-      String cursor);
+      String cursor,
+      byte[] expectedRows);
+
+  /** Runs a {@link org.lossmeter.adapter.DamageCheck} on a node of an attached cluster. */
+  CompletableFuture<Void> checkReplica(
+      String attemptId, int round, String node, String primary, String cursor, byte[] expectedRows);
 
   /** Runs {@link org.lossmeter.adapter.LocalTool#setUpProcess} for a local process. */
   CompletableFuture<Void> setUpFailoverTool(String attemptId, String process);

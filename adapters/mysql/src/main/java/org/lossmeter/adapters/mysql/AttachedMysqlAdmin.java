@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.ConfigurationInspection;
@@ -22,12 +25,14 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.settings.AttemptPlan;
+import org.slf4j.LoggerFactory;
 
 /**
  * Observes an existing cluster, whose primary is the node without {@code read_only}. Thread-safe.
  */
 final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
   private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern PROBE_TABLE = Pattern.compile("lossmeter_([0-9a-f]{16})");
 
   private final AdapterContext context;
   private final AttemptPlan plan;
@@ -70,6 +75,7 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
     String firstLogFiles = probeBinaryLogs();
     checkNodes(primary);
     checks.confirmChannels(primary);
+    dropEmptiedTables(primary);
     pool.runUpdate(
         primary,
         CREATE_TIMEOUT,
@@ -131,6 +137,66 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
    */
   @Override
   public void deleteProbeData(String primary) throws IOException {
+    requireUnrestrictedAppliers();
+    Optional<String> sender = findPossibleSender(primary);
+    if (sender.isPresent()) {
+      String table = ProbeTable.forAttempt(plan.attemptId()).name();
+      pool.runUpdate(
+          primary, CREATE_TIMEOUT, session -> session.executeStatement("TRUNCATE " + table));
+      throw new IOException(
+          "%s was emptied, but must exist while %s may still send rows for it; the next trial drops it after that"
+              .formatted(table, sender.get()));
+    }
+    pool.runUpdate(
+        primary, CREATE_TIMEOUT, session -> session.executeStatement(formatDeleteCommand()));
+  }
+
+  /** Completes the deferred deletions of earlier attempts. A table with rows is evidence. */
+  private void dropEmptiedTables(String primary) {
+    try {
+      List<String> attemptIds = pool.runQuery(primary, CREATE_TIMEOUT, this::listEmptiedAttempts);
+      if (attemptIds.isEmpty() || findPossibleSender(primary).isPresent()) {
+        return;
+      }
+      requireUnrestrictedAppliers();
+      for (String attemptId : attemptIds) {
+        String sql = ProbeTable.formatDropStatement(attemptId, NodeSchema.DATABASE + ".");
+        pool.runUpdate(primary, CREATE_TIMEOUT, session -> session.executeStatement(sql));
+      }
+    } catch (IOException e) {
+      // The account need not have DROP, and the earlier attempt has printed the command.
+      LoggerFactory.getLogger(AttachedMysqlAdmin.class).debug("an empty probe table remains", e);
+    }
+  }
+
+  private List<String> listEmptiedAttempts(SqlSession session) throws SQLException {
+    List<String> attemptIds = new ArrayList<>();
+    for (SqlRow row :
+        session.queryRows(
+            "SELECT table_name AS name FROM information_schema.tables WHERE table_schema = ?",
+            NodeSchema.DATABASE)) {
+      Matcher name = PROBE_TABLE.matcher(row.getText("name"));
+      if (name.matches()
+          && !name.group(1).equals(plan.attemptId())
+          && session.queryRows("SELECT 1 FROM " + name.group() + " LIMIT 1").isEmpty()) {
+        attemptIds.add(name.group(1));
+      }
+    }
+    return attemptIds;
+  }
+
+  /** Returns a node that may replicate rows which {@code primary} lacks. */
+  private Optional<String> findPossibleSender(String primary) throws IOException {
+    UnreplicatedTransactions transactions = new UnreplicatedTransactions(pool, flavor, primary);
+    for (String node : checks.listNodes()) {
+      if (!node.equals(primary) && transactions.mayExistOn(node)) {
+        return Optional.of(node);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void requireUnrestrictedAppliers() throws IOException {
     if (flavor instanceof MysqlFlavor) {
       for (String node : checks.listNodes()) {
         if (hasRestrictedApplier(node)) {
@@ -138,19 +204,6 @@ final class AttachedMysqlAdmin implements ClusterObserver, ProbeDataCleaner {
         }
       }
     }
-    UnreplicatedTransactions transactions = new UnreplicatedTransactions(pool, flavor, primary);
-    for (String node : checks.listNodes()) {
-      if (!node.equals(primary) && transactions.mayExistOn(node)) {
-        String table = ProbeTable.forAttempt(plan.attemptId()).name();
-        pool.runUpdate(
-            primary, CREATE_TIMEOUT, session -> session.executeStatement("TRUNCATE " + table));
-        throw new IOException(
-            "%s was emptied, but must exist until %s is a replica again, because that node may still send rows for it"
-                .formatted(table, node));
-      }
-    }
-    pool.runUpdate(
-        primary, CREATE_TIMEOUT, session -> session.executeStatement(formatDeleteCommand()));
   }
 
   /** Returns false for an unreachable node, which is usually the former primary. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.DamagedTableException;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
@@ -130,14 +131,15 @@ final class ReplicaRewind implements AutoCloseable {
     }
     try {
       return skipping || (differences.isEmpty() && hasApplicationRows(application));
-    } catch (ApplicationSql.DamagedTableException damage) {
+    } catch (DamagedTableException damage) {
       return false;
     }
   }
 
   /**
    * Reports the application's rows that the node lacks although it has applied their transactions.
-   * An application commits in any order, so only a node that has caught up shows which those are.
+   * An application commits in any order, so a node that cannot catch up is checked only for the
+   * rows that the ledger shows to precede the failover.
    */
   private void checkApplicationRows(ApplicationSql sql, long term) throws IOException {
     if (admin.getStatus(node).diskIncomplete()) {
@@ -147,17 +149,22 @@ final class ReplicaRewind implements AutoCloseable {
     try {
       IdentitySet stored = readApplicationRows(sql, node);
       missing = missing.subtract(stored);
-      if (missing.isEmpty() || !followPrimary(term, /* hasRows= */ !stored.isEmpty())) {
+      if (missing.isEmpty()) {
+        return;
+      }
+      if (!followPrimary(term, /* hasRows= */ !stored.isEmpty())) {
+        request.checkApplicationRows();
         return;
       }
       // The second pass covers a commit that the primary's table showed before its GTIDs did.
       for (int count = 0; count < 2 && !missing.isEmpty(); count++) {
         if (!catchUp(awaitCommits(primary))) {
+          request.checkApplicationRows();
           return;
         }
         missing = missing.subtract(readApplicationRows(sql, node));
       }
-    } catch (ApplicationSql.DamagedTableException e) {
+    } catch (DamagedTableException e) {
       request.reportObservation(Kind.MISSING_ROWS, 0, String.valueOf(e.getMessage()));
       return;
     }

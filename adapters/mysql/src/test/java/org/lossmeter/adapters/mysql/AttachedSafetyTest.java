@@ -67,6 +67,38 @@ class AttachedSafetyTest {
     }
   }
 
+  @Test
+  void setupDropsAnEarlierAttemptsEmptiedTable(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "mariadb", "replication.mode=async");
+    String emptied = "lossmeter_" + "a".repeat(16);
+    String kept = "lossmeter_" + "b".repeat(16);
+    executeStatements(
+        cluster,
+        NODE_1,
+        "CREATE TABLE " + emptied + " (id INT)",
+        "CREATE TABLE " + kept + " SELECT 1 AS id",
+        "CREATE TABLE lossmeter_notes (id INT)");
+
+    DatabaseLogin login = MysqlStatements.getLogin(cluster);
+    // Bit 5 is the DROP privilege.
+    executeStatements(
+        cluster,
+        NODE_1,
+        "SET sql_log_bin = 0",
+        "UPDATE mysql.global_priv SET priv = JSON_SET(priv, '$.access', JSON_VALUE(priv, '$.access') | 1 << 5) WHERE user = 'attached'",
+        "FLUSH LOCAL PRIVILEGES");
+
+    cluster.attachCluster(login, "replication.mode=async");
+
+    assertThat(
+            MysqlStatements.queryText(
+                cluster,
+                NODE_1,
+                "SELECT GROUP_CONCAT(table_name) FROM information_schema.tables WHERE table_schema = 'lossmeter'"))
+        .contains(kept, "lossmeter_notes")
+        .doesNotContain(emptied);
+  }
+
   /** One cluster serves the three checks, because its start takes most of the time. */
   @Test
   void setupCoversTheEndpointAndAToggledSourceFlag(@TempDir Path directory) throws IOException {

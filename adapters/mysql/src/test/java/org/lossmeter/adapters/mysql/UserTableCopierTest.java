@@ -25,12 +25,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ApplicationSupport;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.SqlConnector;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.Polling;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.observation.RestoreObservation;
 
 @Tag("extended")
@@ -287,11 +288,15 @@ class UserTableCopierTest {
         "INSERT INTO orders VALUES (4, 4)",
         "SET sql_log_bin = 0",
         "DELETE FROM orders WHERE id = 1");
-    List<Long> damage = restoreAndListDamage();
-    KnownIssue.expectFailure(
-        "diverged-node-hides-application-damage",
-        "rows that the diverged node lost",
-        () -> assertThat(damage).as("rows that the diverged node lost").containsExactly(1L));
+    IdentitySet required = new IdentitySet();
+    required.add(5, 1, 1);
+    required.add(5, 3, 3);
+    IdentitySet abandoned = new IdentitySet();
+    abandoned.add(5, 4, 4);
+    ExpectedRows expected = new ExpectedRows(required, new IdentitySet(), abandoned, abandoned);
+    assertThat(restoreAndListDamage(expected))
+        .as("rows that the diverged node lost")
+        .containsExactly(1L);
   }
 
   @Test
@@ -327,7 +332,11 @@ class UserTableCopierTest {
 
   /** Returns the row count of each damage that the restore of the replica reports. */
   private List<Long> restoreAndListDamage() throws IOException {
-    return cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR).stream()
+    return restoreAndListDamage(ExpectedRows.createEmpty());
+  }
+
+  private List<Long> restoreAndListDamage(ExpectedRows expected) throws IOException {
+    return cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR, expected).stream()
         .filter(observation -> observation.kind().isDamage())
         .map(RestoreObservation::rowCount)
         .toList();

@@ -13,6 +13,7 @@ import org.lossmeter.adapters.sql.IdentityIndex;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSessionPool;
+import org.lossmeter.adapters.sql.SqlStateReader;
 import org.lossmeter.recording.IdentityRange;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.RangeSet;
@@ -21,9 +22,6 @@ import org.lossmeter.recording.observation.RestoreObservation;
 
 /** Finds the damage on a running node that a rewind or a copy would hide. */
 record RestoreCheck(RestoreRequest request, IdentityIndex index, SqlSessionPool pool) {
-  /** The SQLSTATEs of corrupt data, a corrupt index and a missing file. */
-  private static final String DAMAGE_STATES = "XX00[12]|58P01";
-
   private static final String TRANSACTION_ID = "xmin::text::bigint";
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
 
@@ -43,6 +41,7 @@ record RestoreCheck(RestoreRequest request, IdentityIndex index, SqlSessionPool 
             missingCount,
             "its table lacks rows of the WAL that it shares with " + request.primary());
       }
+      request.checkApplicationRows();
     } catch (IOException e) {
       if (!isDamage(e)) {
         throw e;
@@ -167,8 +166,7 @@ record RestoreCheck(RestoreRequest request, IdentityIndex index, SqlSessionPool 
   }
 
   private static boolean isDamage(Throwable failure) {
-    return (failure instanceof SQLException error
-            && String.valueOf(error.getSQLState()).matches(DAMAGE_STATES))
+    return (failure instanceof SQLException error && SqlStateReader.isDamage(error))
         || (failure.getCause() != null && isDamage(failure.getCause()));
   }
 }

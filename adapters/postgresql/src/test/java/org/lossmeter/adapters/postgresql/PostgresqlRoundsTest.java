@@ -28,6 +28,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.sql.SqlSessionPool;
@@ -35,6 +36,7 @@ import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Polling;
 import org.lossmeter.process.BlockingTasks;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttemptPlan;
@@ -100,6 +102,40 @@ class PostgresqlRoundsTest {
             expectedCount > 0
                 ? List.of(tuple(RestoreObservation.Kind.MISSING_ROWS, expectedCount), rewound)
                 : List.of(rewound));
+  }
+
+  @Test
+  void restoreReportsAnApplicationsMissingRowsBeforeItRewinds() throws IOException {
+    Path localFile =
+        Files.writeString(
+            directory.resolve("local.yaml"),
+            "applications: {shop: {command: [cat], read: 'SELECT 5, id FROM orders', setup: ['CREATE TABLE IF NOT EXISTS orders (id INT)']}}");
+    cluster.startConfiguredCluster(
+        directory,
+        localFile,
+        "postgresql",
+        "replication.mode=async",
+        "fault.count=2",
+        "load.application=shop");
+    executeStatement(NODE_1, "INSERT INTO orders VALUES (1), (2)");
+    cluster.getAdmin().restoreReplication(NODE_1);
+    cluster.getAdmin().fence(NODE_2, 2);
+    executeStatement(NODE_1, "DELETE FROM orders WHERE id = 2; INSERT INTO orders VALUES (4)");
+    cluster.killNode(NODE_1);
+    cluster.getAdmin().promote(NODE_2, 2, List.of(NODE_3), true);
+    // The application retries write 3 on the new primary.
+    executeStatement(NODE_2, "INSERT INTO orders VALUES (3)");
+    IdentitySet required = new IdentitySet();
+    required.add(5, 1, 2);
+    IdentitySet abandoned = new IdentitySet();
+    abandoned.add(5, 4, 4);
+    ExpectedRows expected = new ExpectedRows(required, new IdentitySet(), abandoned, abandoned);
+
+    assertThat(cluster.restoreNode(NODE_1, NODE_2, RowReader.NO_CURSOR, expected))
+        .extracting(RestoreObservation::kind, RestoreObservation::rowCount)
+        .containsExactly(
+            tuple(RestoreObservation.Kind.MISSING_ROWS, 1L),
+            tuple(RestoreObservation.Kind.REWOUND, 0L));
   }
 
   @Test
@@ -212,6 +248,10 @@ class PostgresqlRoundsTest {
           session.executeStatement("CHECKPOINT");
           return file;
         });
+  }
+
+  private void executeStatement(String node, String sql) throws IOException {
+    pool.runUpdate(node, TIMEOUT, session -> session.executeStatement(sql));
   }
 
   private String getTableName() {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ApplicationSupport;
+import org.lossmeter.adapter.DamagedTableException;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Numbers;
 import org.lossmeter.settings.Application;
@@ -26,19 +27,6 @@ public record ApplicationSql(Application application, String attemptId) {
 
   /** MySQL's errors for an undefined database or function, whose SQLSTATE is generic. */
   private static final Set<Integer> UNDEFINED_CODES = Set.of(1049, 1305);
-
-  /** MySQL's errors for a table whose files are missing, corrupt or marked as crashed. */
-  private static final Set<Integer> DAMAGE_CODES =
-      Set.of(29, 126, 127, 130, 144, 145, 1017, 1034, 1194, 1195, 1712, 1877);
-
-  /** The server has refused {@code read} because a table is damaged. */
-  public static final class DamagedTableException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    private DamagedTableException(String message) {
-      super(message);
-    }
-  }
 
   public static Optional<ApplicationSql> find(AdapterContext context) {
     return context
@@ -125,7 +113,7 @@ public record ApplicationSql(Application application, String attemptId) {
       }
     } catch (SQLException e) {
       IOException failure = SqlWorkload.describeFailure(formatName("read") + " on " + node, e);
-      if (DAMAGE_CODES.contains(e.getErrorCode())) {
+      if (SqlStateReader.isDamage(e)) {
         throw new DamagedTableException(String.valueOf(failure.getMessage()));
       }
       boolean undefined =

@@ -7,8 +7,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
+import org.lossmeter.adapter.DamagedTableException;
 import org.lossmeter.recording.RowSink;
 
 /** Streams the rows of a probe table over several connections at once. */
@@ -17,6 +19,13 @@ public final class SqlStateReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(150);
 
   static final int FETCH_ROW_COUNT = 1_000;
+
+  /** MySQL's errors for a table whose files are missing, corrupt or marked as crashed. */
+  private static final Set<Integer> DAMAGE_CODES =
+      Set.of(29, 126, 127, 130, 144, 145, 1017, 1034, 1194, 1195, 1712, 1877);
+
+  /** PostgreSQL's SQLSTATEs of corrupt data, a corrupt index and a missing file. */
+  private static final Set<String> DAMAGE_STATES = Set.of("XX001", "XX002", "58P01");
 
   interface RowConsumer {
     void acceptRow(ResultSet row) throws SQLException;
@@ -122,7 +131,17 @@ public final class SqlStateReader {
         }
       }
     } catch (SQLException e) {
-      throw new IOException("reading a table failed on " + node + ": " + e.getMessage(), e);
+      String message = "reading a table failed on " + node + ": " + e.getMessage();
+      IOException failure =
+          isDamage(e) ? new DamagedTableException(message) : new IOException(message);
+      failure.initCause(e);
+      throw failure;
     }
+  }
+
+  /** Returns whether the server refused a statement because a table's files are damaged. */
+  public static boolean isDamage(SQLException error) {
+    return DAMAGE_CODES.contains(error.getErrorCode())
+        || DAMAGE_STATES.contains(String.valueOf(error.getSQLState()));
   }
 }

@@ -36,6 +36,7 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.DiskSupport;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.LaunchCommand;
 import org.lossmeter.adapter.ManagerClient;
 import org.lossmeter.adapter.NodeLauncher;
@@ -315,6 +316,12 @@ public final class ServerCluster implements AfterEachCallback {
   /** Runs {@link NodeLauncher#restoreNode} as an agent would, and returns what it reported. */
   public List<RestoreObservation> restoreNode(String node, String primary, String cursor)
       throws IOException {
+    return restoreNode(node, primary, cursor, ExpectedRows.createEmpty());
+  }
+
+  /** Like the other overload, with the {@code expected} rows that a controller would pass. */
+  public List<RestoreObservation> restoreNode(
+      String node, String primary, String cursor, ExpectedRows expected) throws IOException {
     List<RestoreObservation> observations = new ArrayList<>();
     NodeProcess process =
         new NodeProcess() {
@@ -343,6 +350,7 @@ public final class ServerCluster implements AfterEachCallback {
             process,
             primary,
             cursor,
+            expected,
             1,
             observations::add));
     return observations;

@@ -11,9 +11,10 @@ import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.DamageCheck;
 import org.lossmeter.adapter.DatabaseAdapter;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.LocalTool;
-import org.lossmeter.adapter.ProbeDataCleaner;
 import org.lossmeter.adapter.RestoreRequest;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.agent.process.ManagedProcess;
@@ -71,29 +72,6 @@ public record DatabaseAccess(
   }
 
   /**
-   * Throws with the command that deletes it, if the account or the cluster's state prevents that.
-   */
-  public void deleteProbeData(String primary) throws IOException {
-    try (ClusterObserver observer = adapter.createClusterObserver(context)) {
-      if (context.plan().settings().database().cluster() == null
-          || !(observer instanceof ProbeDataCleaner cleaner)) {
-        return;
-      }
-      try {
-        // A write to a node that is no longer the primary would make it diverge.
-        if (!observer.getStatus(primary).primary()) {
-          throw new IOException(primary + " is no longer the primary");
-        }
-        cleaner.deleteProbeData(primary);
-      } catch (IOException e) {
-        throw new IOException(
-            e.getMessage() + ". To delete it, run on the primary: " + cleaner.formatDeleteCommand(),
-            e);
-      }
-    }
-  }
-
-  /**
    * Fails once {@link #takeCursor} is called. That begins the read of a settled primary, for which
    * the controller abandons all others, and they would compete with it for the server.
    */
@@ -148,7 +126,21 @@ public record DatabaseAccess(
     tool.setUpProcess(process.getConfiguration(), process.getNodeLauncher());
   }
 
-  public void restoreNode(int round, String node, String primary, String cursor)
+  /** Reports the damage of an attached node that replies. */
+  public void checkReplica(
+      int round, String node, String primary, String cursor, ExpectedRows expected) {
+    try (ClusterObserver observer = adapter.createClusterObserver(context)) {
+      // A status has a much shorter timeout than a read.
+      observer.getStatus(node);
+    } catch (IOException unreachable) {
+      return;
+    }
+    new DamageCheck(context, round, node, primary, cursor, expected, restoreObservations::add)
+        .checkAllRows();
+  }
+
+  public void restoreNode(
+      int round, String node, String primary, String cursor, ExpectedRows expected)
       throws IOException {
     ManagedProcess process = processes.get(node);
     if (process == null || process.getRole() != Role.DATABASE) {
@@ -168,6 +160,7 @@ public record DatabaseAccess(
                       new RestoredProcess(process),
                       primary,
                       cursor,
+                      expected,
                       round,
                       observation -> addObservation(process, signalCount, observation)));
         });

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ import org.lossmeter.process.ProcessGroups;
 import org.lossmeter.settings.AttachedCluster;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.HookedAction;
 import org.slf4j.LoggerFactory;
 
 /** Runs one attempt's hooks, whose command lines come from the local configuration. Thread-safe. */
@@ -57,6 +60,10 @@ public final class HookRunner {
   private final OrphanWatchdog watchdog;
   private final Consumer<String> reportListener;
   private final List<ProcessTree> startedHooks = new ArrayList<>();
+
+  /** The latest run of each restore's hook, by its step. */
+  private final Map<String, CompletableFuture<Void>> restores = new ConcurrentHashMap<>();
+
   private boolean stopped;
 
   /** {@code reportListener} gets the step of each hook that prints {@link HookReport#LINE}. */
@@ -70,7 +77,9 @@ public final class HookRunner {
 
   /**
    * Waits for a hook or a cluster's action, and throws unless it exits with code 0. After {@code
-   * timeout}, kills it with its process group.
+   * timeout}, kills it with its process group. A restore that is repeated, as after a failure of
+   * the harness, shares the earlier run of its hook unless that failed: another run would discard a
+   * rebuild.
    */
   public void runHook(
       LocalConfiguration configuration,
@@ -79,6 +88,32 @@ public final class HookRunner {
       Duration timeout)
       throws IOException {
     String hook = resolveHook(configuration, requestedHook, variables);
+    if (!requestedHook.equals(AttachedCluster.ACTION_PREFIX + HookedAction.RESTORE)) {
+      runProcess(configuration, hook, variables, timeout);
+      return;
+    }
+    restores
+        .compute(
+            variables.getOrDefault("step", ""),
+            (step, earlier) ->
+                earlier == null || earlier.isCompletedExceptionally()
+                    ? BlockingTasks.runAsync(
+                        () -> runProcess(configuration, hook, variables, timeout))
+                    : earlier)
+        .join();
+  }
+
+  /** Returns whether the {@code restore} hook may have changed a node after {@code round}. */
+  public boolean hasStartedRestore(int round) {
+    return restores.containsKey(HookedAction.formatRestoreStep(round));
+  }
+
+  private void runProcess(
+      LocalConfiguration configuration,
+      String hook,
+      Map<String, String> variables,
+      Duration timeout)
+      throws IOException {
     List<String> command = configuration.hooks().get(hook);
     if (command == null) {
       throw new IOException("the local configuration has no hook \"" + hook + "\"");

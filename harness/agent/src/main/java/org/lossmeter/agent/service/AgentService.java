@@ -19,12 +19,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ConfigurationInspection;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.agent.AgentOptions;
 import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.attempt.AttemptFiles;
 import org.lossmeter.agent.attempt.ClusterUsage;
+import org.lossmeter.agent.attempt.DatabaseAccess;
 import org.lossmeter.agent.attempt.Deployment;
+import org.lossmeter.agent.attempt.ProbeDataDeletion;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
@@ -261,7 +264,18 @@ public final class AgentService implements AgentApi {
     return runAsync(
         () -> {
           checkGeneration(generation);
-          getDeployment(attemptId).getDatabase().deleteProbeData(primary);
+          DatabaseAccess database = getDeployment(attemptId).getDatabase();
+          new ProbeDataDeletion(database.adapter(), database.context()).deleteOnPrimary(primary);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> retryProbeDataDeletion(long generation, String attemptId) {
+    return runAsync(
+        () -> {
+          checkGeneration(generation);
+          DatabaseAccess database = getDeployment(attemptId).getDatabase();
+          new ProbeDataDeletion(database.adapter(), database.context()).deleteAfterCleanup();
         });
   }
 
@@ -527,13 +541,34 @@ public final class AgentService implements AgentApi {
       int round,
       String node,
       String primary,
-      String cursor) {
+      String cursor,
+      byte[] expectedRows) {
     return runAsync(
         () ->
             getDeployment(attemptId)
                 .admitController(controllerGeneration)
                 .getDatabase()
-                .restoreNode(round, node, primary, cursor));
+                .restoreNode(round, node, primary, cursor, ExpectedRows.decodeRows(expectedRows)));
+  }
+
+  @Override
+  public CompletableFuture<Void> checkReplica(
+      String attemptId,
+      int round,
+      String node,
+      String primary,
+      String cursor,
+      byte[] expectedRows) {
+    return runAsync(
+        () -> {
+          Deployment deployment = getDeployment(attemptId);
+          // A node that is being reloaded lacks rows in any order.
+          if (!deployment.getHooks().hasStartedRestore(round)) {
+            deployment
+                .getDatabase()
+                .checkReplica(round, node, primary, cursor, ExpectedRows.decodeRows(expectedRows));
+          }
+        });
   }
 
   @Override

@@ -35,10 +35,14 @@ public record ClusterHooks(TrialContext context) {
     return runAction(Action.SIGNAL.getLabel(), variables, TIMEOUT);
   }
 
-  /** Has the hook make each of {@code nodes} a replica of {@code primary}. */
+  /**
+   * Has the hook make each of {@code nodes} a replica of {@code primary}. The agent starts it again
+   * for the same {@code round} only if it has failed.
+   */
   public CompletableFuture<Void> restoreNodes(
-      List<String> nodes, String primary, Duration timeout) {
+      int round, List<String> nodes, String primary, Duration timeout) {
     Map<String, String> variables = new TreeMap<>();
+    variables.put("step", HookedAction.formatRestoreStep(round));
     variables.put("action", HookedAction.RESTORE);
     putNodes(variables, "targets", "addresses", nodes);
     putNodes(variables, "primary", "primary_address", List.of(primary));

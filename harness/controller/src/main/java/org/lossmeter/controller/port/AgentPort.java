@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
@@ -46,7 +47,15 @@ public interface AgentPort {
   CompletableFuture<HistorySegment> fetchSegment(SegmentId id);
 
   CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor, Duration expiry);
+      int round,
+      String node,
+      String primary,
+      String cursor,
+      ExpectedRows expected,
+      Duration expiry);
+
+  CompletableFuture<Void> checkReplica(
+      int round, String node, String primary, String cursor, ExpectedRows expected);
 
   CompletableFuture<List<RestoreObservation>> listRestoreObservations();
 

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Failures;
 import org.lossmeter.control.RestoreLimits;
@@ -46,6 +48,7 @@ final class ClusterRestore {
   private final List<String> targets;
   private final ReadObservation read;
   private final String cursor;
+  private final ExpectedRows expected;
   private final Duration timeout;
   private long startNanos;
 
@@ -66,6 +69,7 @@ final class ClusterRestore {
       int roundNumber,
       RoundObservation round,
       String cursor,
+      ExpectedRows expected,
       SegmentPublisher segments) {
     this.segments = segments;
     this.context = context;
@@ -76,6 +80,7 @@ final class ClusterRestore {
         round.steps().stream().flatMap(step -> step.targets().stream()).distinct().toList();
     this.read = Objects.requireNonNull(round.read());
     this.cursor = cursor;
+    this.expected = expected;
     // Another failover tool gets failover.deadline to restore a node before the rebuild starts.
     FailoverSettings failover = context.getFailoverSettings();
     this.timeout =
@@ -87,7 +92,7 @@ final class ClusterRestore {
     this.hookedRestore =
         context.plan().settings().database().cluster() == null
             ? null
-            : new HookedRestore(context, read.node(), listOtherNodes());
+            : new HookedRestore(context, roundNumber, read.node(), listOtherNodes());
   }
 
   /**
@@ -118,13 +123,30 @@ final class ClusterRestore {
     if (hooked == null) {
       return Futures.createCompleted();
     }
+    Timers timers = context.timers();
+    return Futures.runSequence(
+            () -> timers.callWithRetries("the restore", timeout, this::prepareRestore),
+            () -> Futures.awaitAll(listOtherNodes().stream().map(this::checkReplica)),
+            () ->
+                timers.callWithRetries(
+                    "the restore",
+                    timeout,
+                    () -> checkPrimary().thenCompose(unused -> hooked.runHook(timeout))))
+        .thenRun(() -> startNanos = timers.getNanos());
+  }
+
+  /** Saves the damage that the hook may erase. A node whose read hangs is restored unchecked. */
+  private CompletableFuture<?> checkReplica(String node) {
+    AgentPort agent = context.agents().getHost(node);
     return context
         .timers()
-        .callWithRetries(
-            "the restore",
-            timeout,
-            () -> prepareRestore().thenCompose(unused -> hooked.runHook(timeout)))
-        .thenRun(() -> startNanos = context.timers().getNanos());
+        .awaitReply(agent.checkReplica(roundNumber, node, read.node(), cursor, expected), timeout)
+        .exceptionallyCompose(
+            failure ->
+                Failures.unwrapFailure(failure) instanceof TimeoutException
+                    ? Futures.createCompleted()
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(unused -> saveObservations(agent));
   }
 
   /**
@@ -251,7 +273,8 @@ final class ClusterRestore {
   private CompletableFuture<Void> restoreNode(String node) {
     AgentPort agent = context.agents().getHost(node);
     CompletableFuture<Void> restore =
-        agent.restoreNode(roundNumber, node, read.node(), cursor, AgentGroup.REPLY_TIMEOUT);
+        agent.restoreNode(
+            roundNumber, node, read.node(), cursor, expected, AgentGroup.REPLY_TIMEOUT);
     return restore
         .exceptionally(failure -> null)
         .thenCompose(unused -> saveObservations(agent))

@@ -19,14 +19,16 @@ import org.lossmeter.controller.fault.ClusterHooks;
  */
 final class HookedRestore {
   private final TrialContext context;
+  private final int round;
   private final String primary;
   private final List<String> replicas;
 
   /** What the primary had applied when the hook had succeeded. */
   private @Nullable Position target;
 
-  HookedRestore(TrialContext context, String primary, List<String> replicas) {
+  HookedRestore(TrialContext context, int round, String primary, List<String> replicas) {
     this.context = context;
+    this.round = round;
     this.primary = primary;
     this.replicas = replicas;
   }
@@ -34,7 +36,8 @@ final class HookedRestore {
   /** The hook gets {@code timeout} if that is longer than the timeout of any hook. */
   CompletableFuture<Void> runHook(Duration timeout) {
     return new ClusterHooks(context)
-        .restoreNodes(replicas, primary, Collections.max(List.of(timeout, ClusterHooks.TIMEOUT)));
+        .restoreNodes(
+            round, replicas, primary, Collections.max(List.of(timeout, ClusterHooks.TIMEOUT)));
   }
 
   /** Fails until each replica has caught up. */

@@ -2,6 +2,7 @@ package org.lossmeter.controller.round;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -39,11 +40,16 @@ record LedgerEvidence(RecordingPort recording, int slotCount) {
   }
 
   IdentitySet findCut(CommittedWrites writes, RoundRead read) {
-    return Cuts.findCut(
-            writes.listMarkers(read.getName()).stream()
-                .collect(Collectors.toMap(Marker::clientId, Function.identity())),
-            slotCount)
+    return findWritesBefore(writes, read.getName())
         .orElseThrow(
             () -> new IllegalStateException("the ledger lacks a marker of " + read.getName()));
+  }
+
+  /** Returns the writes that were sent before the marker {@code name}, if every client has it. */
+  Optional<IdentitySet> findWritesBefore(CommittedWrites writes, String name) {
+    return Cuts.findCut(
+        writes.listMarkers(name).stream()
+            .collect(Collectors.toMap(Marker::clientId, Function.identity())),
+        slotCount);
   }
 }

@@ -4,6 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.ExpectedRows;
+import org.lossmeter.recording.ClientSlots;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
 import org.lossmeter.rules.trial.VerifiedRows;
 
 /** Tracks the rows that the finished rounds verified, which each later read must account for. */
@@ -52,6 +56,44 @@ final class RoundChecks {
               }
               return loadVerifiedRows();
             });
+  }
+
+  /** Returns what the other nodes must have after the last finished round. */
+  CompletableFuture<ExpectedRows> loadExpectedRows(ClientSlots slots) {
+    int number = finishedRounds.size();
+    RoundReport report = finishedRounds.get(number - 1);
+    Optional<RoundRead> previousRead =
+        number == 1 ? Optional.empty() : Optional.of(getSettledRead(number - 2));
+    Optional<String> faultMarker =
+        report
+            .observation()
+            .findReferenceStep()
+            .map(step -> Marker.qualifyStep(number, step.name()));
+    return loadVerifiedRows()
+        .thenCompose(
+            verified ->
+                evidence.computeFromReads(
+                    List.of(report.getLastRead()),
+                    (writes, rows) -> {
+                      IdentitySet recent =
+                          evidence
+                              .findCut(writes, report.getLastRead())
+                              .subtract(
+                                  previousRead
+                                      .map(read -> evidence.findCut(writes, read))
+                                      .orElseGet(IdentitySet::new));
+                      IdentitySet beforeFault =
+                          faultMarker
+                              .flatMap(marker -> evidence.findWritesBefore(writes, marker))
+                              .orElseGet(IdentitySet::new);
+                      return new SharedHistory(
+                              slots,
+                              verified.identities(),
+                              recent,
+                              beforeFault,
+                              writes.selectOutcomes(recent))
+                          .deriveExpectedRows();
+                    }));
   }
 
   private RoundRead getSettledRead(int roundIndex) {

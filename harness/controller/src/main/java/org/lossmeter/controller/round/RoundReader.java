@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.TrialContext;
@@ -16,6 +17,7 @@ import org.lossmeter.controller.port.ReadRequest;
 import org.lossmeter.controller.port.RecordingPort;
 import org.lossmeter.controller.port.StoredRows;
 import org.lossmeter.load.Checkpoint;
+import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.observation.ReadObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -23,6 +25,7 @@ import org.lossmeter.recording.observation.RoundsFailure;
 import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.EarlyEndRules;
 import org.lossmeter.rules.trial.VerifiedRows;
+import org.lossmeter.settings.LoadSettings;
 
 /**
  * Reads a primary while the load runs. The order is cursor, checkpoint, rows: every write up to the
@@ -144,6 +147,14 @@ final class RoundReader {
   /** Makes later reads start where the read of {@code report} ended. */
   void finishRound(RoundReport report) {
     checks.finishRound(report);
+  }
+
+  /** The result is empty where the adapter's restore checks all rows by itself. */
+  CompletableFuture<ExpectedRows> loadExpectedRows() {
+    LoadSettings load = context.plan().settings().load();
+    return load.application() == null && context.plan().settings().database().cluster() == null
+        ? CompletableFuture.completedFuture(ExpectedRows.createEmpty())
+        : checks.loadExpectedRows(new ClientSlots(load.clients(), load.applicationClients()));
   }
 
   /** Returns the cursor from which the last finished round was read. */

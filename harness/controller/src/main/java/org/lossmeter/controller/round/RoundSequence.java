@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.Failures;
@@ -423,11 +424,23 @@ public final class RoundSequence {
     }
     context.progress().setRound(number, context.plan().settings().fault().count());
     context.progress().setActivity("restoring the cluster");
+    // A failure of the ledger ends the attempt, and is no failure of the restore.
+    return reader.loadExpectedRows().thenCompose(expected -> runRestore(number, round, expected));
+  }
+
+  private CompletableFuture<Optional<End>> runRestore(
+      int number, RoundObservation round, ExpectedRows expected) {
     AtomicInteger startCount = new AtomicInteger();
     Supplier<CompletableFuture<ClusterRestore.Result>> restore =
         () ->
             new ClusterRestore(
-                    context, restoreLog, number, round, reader.getPreviousCursor(), segments)
+                    context,
+                    restoreLog,
+                    number,
+                    round,
+                    reader.getPreviousCursor(),
+                    expected,
+                    segments)
                 .restoreCluster(/* repeated= */ startCount.incrementAndGet() > 1);
     return decideOrEnd(
         context.machines().repeatIfInterrupted(restore),

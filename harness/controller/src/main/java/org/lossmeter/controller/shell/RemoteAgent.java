@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
@@ -127,10 +128,22 @@ final class RemoteAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor, Duration expiry) {
+      int round,
+      String node,
+      String primary,
+      String cursor,
+      ExpectedRows expected,
+      Duration expiry) {
     return client
         .getApi(expiry)
-        .restoreNode(attemptId, controllerGeneration, round, node, primary, cursor);
+        .restoreNode(
+            attemptId, controllerGeneration, round, node, primary, cursor, expected.encodeRows());
+  }
+
+  @Override
+  public CompletableFuture<Void> checkReplica(
+      int round, String node, String primary, String cursor, ExpectedRows expected) {
+    return agent.checkReplica(attemptId, round, node, primary, cursor, expected.encodeRows());
   }
 
   @Override

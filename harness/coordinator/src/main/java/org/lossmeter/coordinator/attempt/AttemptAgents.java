@@ -62,6 +62,11 @@ public final class AttemptAgents {
         recipients, api -> api.deleteProbeData(fleet.getGeneration(), attemptId, primary));
   }
 
+  Replies<Void> retryProbeDataDeletion(Collection<Endpoint> recipients) {
+    return runOperation(
+        recipients, api -> api.retryProbeDataDeletion(fleet.getGeneration(), attemptId));
+  }
+
   Replies<List<String>> retainData(Set<String> processes) {
     return runOperation(agents, api -> api.retainData(fleet.getGeneration(), attemptId, processes));
   }

@@ -145,10 +145,12 @@ public final class AttemptRunner {
     diskUsage.values().forEach(bytesByProcess::putAll);
     Set<String> kept = retention.decideRetention(directory, result, lossExpected, bytesByProcess);
     long startMillis = state.getElapsedMillis();
-    if (kept.isEmpty()) {
-      deleteProbeData(result);
-    }
+    Set<Endpoint> failedAgents = kept.isEmpty() ? deleteProbeData(result) : Set.of();
     logFailures(agents.stopAttempt(!kept.isEmpty()), "Teardown");
+    if (!failedAgents.isEmpty()) {
+      // The cleanup_hook may have restored the node that prevented the deletion.
+      logFailures(agents.retryProbeDataDeletion(failedAgents), "Deleting the probe data");
+    }
     if (!kept.isEmpty()) {
       retention.recordDecision(directory, bytesByProcess, retainData(kept));
     }
@@ -206,16 +208,20 @@ public final class AttemptRunner {
     return state.segments.getFindings().segmentCount();
   }
 
-  /** The durable recording replaces the rows. After any other verdict, they remain as evidence. */
-  private void deleteProbeData(TrialResult result) {
+  /**
+   * The durable recording replaces the rows. After any other verdict, they remain as evidence.
+   * Returns the agent on which the deletion failed, if any.
+   */
+  private Set<Endpoint> deleteProbeData(TrialResult result) {
     if (info.settings().database().cluster() == null || result.verdict() != Verdict.ZERO_LOSS) {
-      return;
+      return Set.of();
     }
     String primary = result.rounds().get(result.rounds().size() - 1).newPrimary();
-    logFailures(
-        agents.deleteProbeData(
-            placement.listAgents(role -> role == Role.CONTROLLER), Objects.requireNonNull(primary)),
-        "Deleting the probe data");
+    return agents
+        .deleteProbeData(
+            placement.listAgents(role -> role == Role.CONTROLLER), Objects.requireNonNull(primary))
+        .failures()
+        .keySet();
   }
 
   /** Returns the {@code requested} processes whose data also fits their agents' limits. */

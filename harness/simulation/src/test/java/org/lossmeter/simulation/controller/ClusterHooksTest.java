@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.simulation.kernel.Simulator;
 
 class ClusterHooksTest {
@@ -22,7 +22,6 @@ class ClusterHooksTest {
           "fault.count=2",
           "fault.steps=[{action: external, hook: stop, target: primary}]");
   private final List<String> startedHooks = new ArrayList<>();
-  private final List<String> nodesReadBeforeRestore = new ArrayList<>();
   private long term = 1;
 
   @Test
@@ -69,19 +68,21 @@ class ClusterHooksTest {
   }
 
   @Test
-  void replicaIsReadBeforeTheRestoreHookMayRebuildIt() {
+  void damageOfAReplicaIsSavedBeforeTheRestoreHookMayRebuildIt() {
     scriptHooks(0, 0);
+    RestoreObservation damage =
+        new RestoreObservation(1, "database-3", RestoreObservation.Kind.MISSING_ROWS, 7, "");
+    trial.agent.replicaListener =
+        (node, expected) -> {
+          if (node.equals(damage.node()) && !startedHooks.contains(RESTORE_HOOK)) {
+            trial.agent.restoreObservations.add(damage);
+          }
+        };
 
     trial.runToRecording();
 
-    assertThat(nodesReadBeforeRestore).contains("database-2");
-    KnownIssue.expectFailure(
-        "replica-damage-erased-by-restore",
-        "the nodes read before the restore",
-        () ->
-            assertThat(nodesReadBeforeRestore)
-                .as("the nodes read before the restore")
-                .contains("database-3"));
+    assertThat(trial.getObservations().getRound(1).restore()).containsExactly(damage);
+    assertThat(startedHooks).containsExactly("stop", RESTORE_HOOK, "stop");
   }
 
   private void scriptHooks(long restoreSeconds, long catchUpSeconds) {
@@ -91,7 +92,6 @@ class ClusterHooksTest {
           long nowMillis = trial.simulator.getNowMillis();
           String node = "database-" + (hook.equals(RESTORE_HOOK) ? term - 1 : term);
           if (hook.equals(RESTORE_HOOK)) {
-            nodesReadBeforeRestore.addAll(trial.readNodes);
             trial.runAt(
                 nowMillis + (restoreSeconds + catchUpSeconds) * 1_000,
                 () -> trial.cluster.setReplica(node, term, "database-" + term));

@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
@@ -85,6 +87,9 @@ final class FakeAgent implements AgentPort {
 
   /** Runs before each restore of a node. */
   Runnable restoreListener = () -> {};
+
+  /** Gets each attached node that is checked for damage. */
+  BiConsumer<String, ExpectedRows> replicaListener = (node, expected) -> {};
 
   /** Runs after each reversal. */
   Runnable revertListener = () -> {};
@@ -307,8 +312,19 @@ final class FakeAgent implements AgentPort {
   }
 
   @Override
+  public CompletableFuture<Void> checkReplica(
+      int round, String node, String primary, String cursor, ExpectedRows expected) {
+    return handleRequest(() -> replicaListener.accept(node, expected));
+  }
+
+  @Override
   public CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor, Duration expiry) {
+      int round,
+      String node,
+      String primary,
+      String cursor,
+      ExpectedRows expected,
+      Duration expiry) {
     return handleRequest(restoreListener)
         .thenCompose(unused -> cluster.getStatus(primary))
         .thenAccept(status -> cluster.setReplica(node, status.term(), primary));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
@@ -207,8 +208,19 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   }
 
   @Override
+  public CompletableFuture<Void> checkReplica(
+      int round, String node, String primary, String cursor, ExpectedRows expected) {
+    return CompletableFuture.failedFuture(new IOException(node + " is not an attached node"));
+  }
+
+  @Override
   public CompletableFuture<Void> restoreNode(
-      int round, String node, String primary, String cursor, Duration expiry) {
+      int round,
+      String node,
+      String primary,
+      String cursor,
+      ExpectedRows expected,
+      Duration expiry) {
     SimulatedCluster cluster = environment.cluster();
     environment.truth().recordRestore();
     if (!cluster.getNode(primary).isPrimary() || cluster.getNode(node).isPrimary()) {

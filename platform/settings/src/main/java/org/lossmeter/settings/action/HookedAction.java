@@ -98,4 +98,9 @@ public record HookedAction(@JsonValue FaultAction action) implements FaultAction
   public boolean mayBlock() {
     return true;
   }
+
+  /** Returns the step name that the {@link #RESTORE} hook gets after {@code round}. */
+  public static String formatRestoreStep(int round) {
+    return RESTORE + "-" + round;
+  }
 }

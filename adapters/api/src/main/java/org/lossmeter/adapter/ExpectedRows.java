@@ -1,0 +1,79 @@
+package org.lossmeter.adapter;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.lossmeter.recording.ClientSlots;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.RowScan;
+
+/**
+ * What the ledger and a round's read show of the history that the other nodes share with the
+ * settled primary. A node's own rows then prove how far it has come, with no replication position.
+ *
+ * @param required the settled primary's rows that were committed before the round's failover
+ * @param witnesses probes that follow all of {@code required} in any log that has them
+ * @param abandoned the round's writes that the settled primary lacks
+ * @param recent the writes of the round
+ */
+public record ExpectedRows(
+    IdentitySet required, IdentitySet witnesses, IdentitySet abandoned, IdentitySet recent) {
+  public static ExpectedRows createEmpty() {
+    return new ExpectedRows(
+        new IdentitySet(), new IdentitySet(), new IdentitySet(), new IdentitySet());
+  }
+
+  /**
+   * Returns the required rows that a node with {@code stored} lacks although it is past them.
+   *
+   * @param ordered whether each client's acknowledged probes were committed in sequence
+   */
+  public IdentitySet findMissingRows(IdentitySet stored, ClientSlots slots, boolean ordered) {
+    IdentitySet absent = required.subtract(stored);
+    IdentitySet absentProbes = slots.selectProbeWrites(absent);
+    // A node that lost the end of its log, and then took writes, also lacks required probes.
+    boolean pastFork = absentProbes.isEmpty() && !abandoned.intersect(stored).isEmpty();
+    if (pastFork || !witnesses.intersect(stored).isEmpty()) {
+      return absent;
+    }
+    IdentitySet passed = new IdentitySet();
+    if (ordered) {
+      IdentitySet present = required.intersect(stored);
+      for (int clientId : present.getClientIds()) {
+        passed.add(clientId, 1, present.getRanges(clientId).getMaximum());
+      }
+    }
+    return absentProbes.intersect(passed);
+  }
+
+  public byte[] encodeRows() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      for (IdentitySet rows : List.of(required, witnesses, abandoned, recent)) {
+        RowScan.of(rows).writeTo(output);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Reverses {@link #encodeRows}. */
+  public static ExpectedRows decodeRows(byte[] bytes) throws IOException {
+    try (InputStream input =
+        new BufferedInputStream(new GZIPInputStream(new ByteArrayInputStream(bytes)))) {
+      return new ExpectedRows(
+          RowScan.readFrom(input).valid(),
+          RowScan.readFrom(input).valid(),
+          RowScan.readFrom(input).valid(),
+          RowScan.readFrom(input).valid());
+    }
+  }
+}
