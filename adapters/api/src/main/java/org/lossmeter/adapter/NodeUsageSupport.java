@@ -2,6 +2,7 @@ package org.lossmeter.adapter;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Implemented by a {@link DatabaseAdapter} that can tell when an attached cluster is idle. */
 public interface NodeUsageSupport {
@@ -19,6 +20,30 @@ public interface NodeUsageSupport {
    * No attempt starts while that holds, so a client other than lossmeter must never count.
    */
   default boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
+      throws IOException {
+    return false;
+  }
+
+  /**
+   * Keeps one session on {@code node} that shows a run of the machine {@code machineTag}. It renews
+   * the session's activity, calls {@code awaitRenewal}, and repeats that while it returns true.
+   *
+   * @param machineTag 16 hexadecimal digits
+   */
+  default void holdRunMarker(
+      AdapterContext context, String node, String machineTag, BooleanSupplier awaitRenewal)
+      throws IOException {
+    while (awaitRenewal.getAsBoolean()) {
+      // Without a marker, only the attempts are visible.
+    }
+  }
+
+  /**
+   * Returns whether {@code node} has the marker of another machine than {@code machineTag} that was
+   * renewed within {@code maxIdleTime}.
+   */
+  default boolean hasOtherRunMarker(
+      AdapterContext context, String node, String machineTag, Duration maxIdleTime)
       throws IOException {
     return false;
   }

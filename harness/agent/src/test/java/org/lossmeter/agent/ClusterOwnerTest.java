@@ -174,6 +174,25 @@ class ClusterOwnerTest extends AgentFixture {
   }
 
   @Test
+  void runStaysVisibleBetweenItsAttemptsAndRefusesOnlyANewRun() throws IOException {
+    Path ownMarker = directory.resolve(SHELL + FakeAdapter.MARKER_SUFFIX);
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    api.renewClaim(GENERATION, "first").join();
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).isFalse();
+    assertThat(ownMarker).exists();
+
+    Files.createFile(directory.resolve(FakeAdapter.OTHER_MACHINE + FakeAdapter.MARKER_SUFFIX));
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).as("a later attempt").isFalse();
+    api.renewClaim(GENERATION, "").join();
+    waitUntil(() -> !Files.exists(ownMarker));
+
+    api.renewClaim(GENERATION, "second").join();
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).as("a new run").isTrue();
+    api.renewClaim(GENERATION, "").join();
+    waitUntil(() -> !Files.exists(ownMarker));
+  }
+
+  @Test
   void stoppedAttemptRunsNoHook() {
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
 

@@ -7,6 +7,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseAdapter;
@@ -33,6 +34,11 @@ public final class FakeAdapter
   static final String BUSY_FILE = "cluster-busy";
 
   static final String UNREACHABLE_FILE = "cluster-unreachable";
+
+  /** A run marker is a file that is named after its node, or after {@link #OTHER_MACHINE}. */
+  static final String MARKER_SUFFIX = ".marker";
+
+  static final String OTHER_MACHINE = "other-machine";
 
   /** Has a line with the node of each usage query. */
   static final String QUERY_LOG_FILE = "cluster-queries.log";
@@ -92,6 +98,33 @@ public final class FakeAdapter
   public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
       throws IOException {
     return isNodeInUse(context, node);
+  }
+
+  @Override
+  public void holdRunMarker(
+      AdapterContext context, String node, String machineTag, BooleanSupplier awaitRenewal)
+      throws IOException {
+    Path file = resolveMarkerFile(context, node);
+    Files.writeString(file, machineTag);
+    NodeUsageSupport.super.holdRunMarker(context, node, machineTag, awaitRenewal);
+    Files.delete(file);
+  }
+
+  @Override
+  public boolean hasOtherRunMarker(
+      AdapterContext context, String node, String machineTag, Duration maxIdleTime)
+      throws IOException {
+    return Files.exists(resolveMarkerFile(context, OTHER_MACHINE));
+  }
+
+  private static Path resolveMarkerFile(AdapterContext context, String name) {
+    return Path.of(
+            context
+                .localConfiguration()
+                .findCluster(context.plan().settings())
+                .orElseThrow()
+                .passwordFile())
+        .resolveSibling(name + MARKER_SUFFIX);
   }
 
   @Override

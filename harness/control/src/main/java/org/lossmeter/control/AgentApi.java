@@ -91,7 +91,10 @@ public interface AgentApi {
    */
   CompletableFuture<String> getCleanupFailure(long generation, String clusterName);
 
-  /** Returns whether the nodes of {@code database.cluster} show an attempt of any run. */
+  /**
+   * Marks the nodes of {@code database.cluster} until the claiming run ends. Returns whether they
+   * show an attempt of any run or, before this run's first attempt, a run of another machine.
+   */
   CompletableFuture<Boolean> hasRunningAttempt(TrialSettings settings);
 
   /** Durably records why a coordinator ends the attempt, for a later one that adopts it. */

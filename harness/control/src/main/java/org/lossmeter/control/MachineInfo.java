@@ -39,7 +39,7 @@ public record MachineInfo(
   }
 
   /** Virtual machines that were restored from one snapshot share the boot ID. */
-  private static @Nullable String readMachineId() {
+  public static @Nullable String readMachineId() {
     try {
       return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
           + "/"

@@ -28,8 +28,8 @@ import org.lossmeter.settings.WorkloadType;
  */
 record AttachedNodeCheck(
     AttemptPlan plan, Flavor flavor, String node, SqlSession session, ServerVariables variables) {
-  /** The controller's three, and one for an inspection or a read. */
-  private static final long ADMINISTRATIVE_SESSIONS = 4;
+  /** The controller's three, the run's marker, and one for an inspection or a read. */
+  private static final long ADMINISTRATIVE_SESSIONS = 5;
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 

@@ -59,6 +59,18 @@ final class LoadSessions {
 
   private LoadSessions() {}
 
+  /** Returns the statement that makes a session the marker of a run on {@code machineTag}. */
+  static String formatRunLocks(String machineTag) {
+    return "DO GET_LOCK(CONCAT('lossmeter.run.', CONNECTION_ID()), 0), GET_LOCK(CONCAT('lossmeter.run.%s.', CONNECTION_ID()), 0)"
+        .formatted(machineTag);
+  }
+
+  /** Returns the process list's condition for the marker of another machine. */
+  static String formatOtherRunCondition(String machineTag) {
+    return "IS_USED_LOCK(CONCAT('lossmeter.run.', id)) = id AND IS_FREE_LOCK(CONCAT('lossmeter.run.%s.', id))"
+        .formatted(machineTag);
+  }
+
   static void registerSession(SqlSession session, ProbeTable table) throws SQLException {
     if (!session
         .queryText("SELECT GET_LOCK(CONCAT(?, '.', CONNECTION_ID()), 0)", table.name())

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ApplicationSupport;
@@ -232,6 +233,31 @@ abstract class MysqlFamilyAdapter
   public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
       throws IOException {
     return hasActiveSession(context, node, maxIdleTime, LoadSessions.HOLDS_ACTIVITY_LOCK);
+  }
+
+  @Override
+  public void holdRunMarker(
+      AdapterContext context, String node, String machineTag, BooleanSupplier awaitRenewal)
+      throws IOException {
+    try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forReads(context))) {
+      pool.runUpdate(
+          node,
+          ClusterChecks.STATUS_TIMEOUT,
+          session -> {
+            session.executeStatement(LoadSessions.formatRunLocks(machineTag));
+            while (awaitRenewal.getAsBoolean()) {
+              session.executeStatement("DO 0");
+            }
+          });
+    }
+  }
+
+  @Override
+  public boolean hasOtherRunMarker(
+      AdapterContext context, String node, String machineTag, Duration maxIdleTime)
+      throws IOException {
+    return hasActiveSession(
+        context, node, maxIdleTime, LoadSessions.formatOtherRunCondition(machineTag));
   }
 
   private static boolean hasActiveSession(

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -42,15 +43,20 @@ class AttachedConnectionLimitTest {
     MysqlStatements.executeStatements(
         cluster,
         NODE_1,
-        "ALTER USER %s WITH MAX_USER_CONNECTIONS %s".formatted(login.user(), clientCount + 6));
+        "ALTER USER %s WITH MAX_USER_CONNECTIONS %s".formatted(login.user(), clientCount + 7));
     String clients = "load.clients=" + clientCount;
     AdapterContext context = cluster.createAttachedContext(login, clients, "load.workers=2");
 
     try (ClusterObserver observer = Adapters.find(type).createClusterObserver(context);
+        SqlSessionPool runMarker = new SqlSessionPool(MysqlConnector.forReads(context));
         LoadSession load = new LoadSession(context);
         ProbeSession firstProbe = new ProbeSession(context, NODE_1);
         ProbeSession secondProbe = new ProbeSession(context, NODE_1);
         RowReader reader = Adapters.find(type).createRowReader(context)) {
+      runMarker.runUpdate(
+          NODE_1,
+          ServerCluster.TIMEOUT,
+          session -> session.executeStatement(LoadSessions.formatRunLocks("a".repeat(16))));
       observer.initializeCluster();
       MysqlStatements.runWithRetries(() -> observer.confirmReplication(NODE_1));
       assertThat(firstProbe.sendProbe().join()).isEqualTo(ProbeReply.ADMITTED);

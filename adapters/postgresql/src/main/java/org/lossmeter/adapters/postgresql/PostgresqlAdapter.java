@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.Capability;
@@ -54,6 +55,9 @@ public final class PostgresqlAdapter
         OperatorSupport,
         ApplicationSupport {
   static final String SERVER_PROGRAM = "postgres";
+
+  /** Unlike the names of an attempt's sessions, it does not start with "lossmeter". */
+  private static final String RUN_MARKER_PREFIX = "run of lossmeter ";
 
   static final MinimumVersion MINIMUM_VERSION = new MinimumVersion("PostgreSQL", "14");
   private static final double IDLE_CORES = 0.1;
@@ -277,18 +281,57 @@ public final class PostgresqlAdapter
   @Override
   public boolean hasRecentActivity(AdapterContext context, String node, Duration maxIdleTime)
       throws IOException {
+    return hasActiveSession(context, node, maxIdleTime, "lossmeter%", "");
+  }
+
+  @Override
+  public void holdRunMarker(
+      AdapterContext context, String node, String machineTag, BooleanSupplier awaitRenewal)
+      throws IOException {
+    try (SqlSessionPool pool = new SqlSessionPool(PostgresqlConnector.forAdministration(context))) {
+      pool.runUpdate(
+          node,
+          PostgresqlObserver.STATUS_TIMEOUT,
+          session -> {
+            do {
+              session.queryText(
+                  "SELECT set_config('application_name', ?, false)",
+                  RUN_MARKER_PREFIX + machineTag);
+            } while (awaitRenewal.getAsBoolean());
+          });
+    }
+  }
+
+  @Override
+  public boolean hasOtherRunMarker(
+      AdapterContext context, String node, String machineTag, Duration maxIdleTime)
+      throws IOException {
+    return hasActiveSession(
+        context, node, maxIdleTime, RUN_MARKER_PREFIX + "%", RUN_MARKER_PREFIX + machineTag);
+  }
+
+  private static boolean hasActiveSession(
+      AdapterContext context,
+      String node,
+      Duration maxIdleTime,
+      String namePattern,
+      String excludedName)
+      throws IOException {
     String sql =
         """
         SELECT pid FROM pg_stat_activity
         WHERE pid <> pg_backend_pid() AND backend_type = 'client backend'
-          AND application_name LIKE 'lossmeter%'
+          AND application_name LIKE ? AND application_name <> ?
           AND coalesce(state_change, now()) > now() - interval '1 second' * ?
         """;
     try (SqlSessionPool pool = new SqlSessionPool(PostgresqlConnector.forAdministration(context))) {
       return pool.runQuery(
           node,
           PostgresqlObserver.STATUS_TIMEOUT,
-          session -> !session.queryRows(sql, maxIdleTime.toSeconds()).isEmpty());
+          session ->
+              !session
+                  .queryRows(sql, namePattern, excludedName, maxIdleTime.toSeconds())
+                  .isEmpty());
     }
   }
 

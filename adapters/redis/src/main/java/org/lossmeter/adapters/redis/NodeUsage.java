@@ -3,6 +3,7 @@ package org.lossmeter.adapters.redis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.lossmeter.common.Polling;
 import redis.clients.jedis.Jedis;
@@ -20,7 +21,30 @@ final class NodeUsage {
   private static final Pattern LOAD_CLIENT =
       Pattern.compile(" name=lossmeter-[0-9a-f]{16} .* idle=(\\d+)");
 
+  private static final String RUN_MARKER_PREFIX = "lossmeter-run-";
+  private static final Pattern RUN_MARKER =
+      Pattern.compile(" name=" + RUN_MARKER_PREFIX + "([0-9a-f]{16}) .* idle=(\\d+)");
+
   private NodeUsage() {}
+
+  /** Returns the last reply. */
+  static String holdRunMarker(Jedis jedis, String machineTag, BooleanSupplier awaitRenewal) {
+    String reply;
+    do {
+      reply = jedis.clientSetname(RUN_MARKER_PREFIX + machineTag);
+    } while (awaitRenewal.getAsBoolean());
+    return reply;
+  }
+
+  static boolean hasOtherRunMarker(Jedis jedis, String machineTag, Duration maxIdleTime) {
+    return RUN_MARKER
+        .matcher(jedis.clientList())
+        .results()
+        .anyMatch(
+            client ->
+                !client.group(1).equals(machineTag)
+                    && Long.parseLong(client.group(2)) < maxIdleTime.toSeconds());
+  }
 
   static boolean isInUse(Jedis jedis, Duration maxIdleTime) throws IOException {
     List<String> statistics = queryPollStatistics(jedis);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.lang3.StringUtils;
 import org.lossmeter.adapter.AdapterContext;
@@ -219,6 +220,28 @@ public class RedisAdapter
     return new RedisConnector(context)
         .runQuery(
             node, RedisConnector.STATUS_TIMEOUT, jedis -> NodeUsage.isInUse(jedis, maxIdleTime));
+  }
+
+  @Override
+  public void holdRunMarker(
+      AdapterContext context, String node, String machineTag, BooleanSupplier awaitRenewal)
+      throws IOException {
+    new RedisConnector(context)
+        .runQuery(
+            node,
+            RedisConnector.STATUS_TIMEOUT,
+            jedis -> NodeUsage.holdRunMarker(jedis, machineTag, awaitRenewal));
+  }
+
+  @Override
+  public boolean hasOtherRunMarker(
+      AdapterContext context, String node, String machineTag, Duration maxIdleTime)
+      throws IOException {
+    return new RedisConnector(context)
+        .runQuery(
+            node,
+            RedisConnector.STATUS_TIMEOUT,
+            jedis -> NodeUsage.hasOtherRunMarker(jedis, machineTag, maxIdleTime));
   }
 
   @Override

@@ -7,7 +7,10 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.Uncheck;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
@@ -30,6 +33,8 @@ public final class NodeUsageCheck {
         .atMost(TIMEOUT)
         .until(() -> !usage.isNodeInUse(context, NODE_1) && !usage.isNodeInUse(context, NODE_2));
 
+    checkRunMarker(usage, context);
+
     ServerCluster.awaitReply(cluster.sendWrite(NODE_1, "value"));
     assertThat(usage.hasRecentActivity(context, NODE_1, TIMEOUT)).isTrue();
     assertThat(usage.hasRecentActivity(context, NODE_2, TIMEOUT)).isFalse();
@@ -48,5 +53,31 @@ public final class NodeUsageCheck {
                 return inUse.join();
               });
     }
+  }
+
+  private static void checkRunMarker(NodeUsageSupport usage, AdapterContext context)
+      throws IOException {
+    String ownTag = "a".repeat(16);
+    String otherTag = "b".repeat(16);
+    List<Boolean> results = new ArrayList<>();
+    usage.holdRunMarker(
+        context,
+        NODE_2,
+        ownTag,
+        () -> {
+          results.add(
+              Uncheck.get(() -> usage.hasOtherRunMarker(context, NODE_2, otherTag, TIMEOUT)));
+          results.add(Uncheck.get(() -> usage.hasOtherRunMarker(context, NODE_2, ownTag, TIMEOUT)));
+          return false;
+        });
+    assertThat(results)
+        .as("the marker, from another machine and its own")
+        .containsExactly(true, false);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                !usage.hasOtherRunMarker(context, NODE_2, otherTag, TIMEOUT)
+                    && !usage.isNodeInUse(context, NODE_2));
   }
 }

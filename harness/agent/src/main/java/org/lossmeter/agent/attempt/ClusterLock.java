@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.apache.commons.io.IOUtils;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
+import org.lossmeter.control.MachineInfo;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -66,6 +68,14 @@ final class ClusterLock {
       LoggerFactory.getLogger(ClusterLock.class).debug("cannot resolve {}", host, e);
     }
     return aliases;
+  }
+
+  /** Returns 16 hexadecimal digits that are equal for the agents that share these locks. */
+  static String computeMachineTag() throws IOException {
+    Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+    Object directoryKey = Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+    return Sha256.computeHex(Json.toBytes(MachineInfo.readMachineId() + " " + directoryKey))
+        .substring(0, 16);
   }
 
   /** Returns whether this instance holds the lock afterwards. */

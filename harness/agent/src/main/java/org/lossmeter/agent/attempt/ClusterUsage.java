@@ -34,9 +34,25 @@ public record ClusterUsage(TrialSettings settings, LocalConfiguration configurat
    * Returns whether an attempt is loading or polling a node right now. A pooler keeps the sessions
    * of one that has just ended, so the activity must outlast {@link #MAX_IDLE_TIME}.
    */
-  public boolean hasRunningAttempt() throws InterruptedException {
-    NodeQuery query =
-        (usage, context, node) -> usage.hasRecentActivity(context, node, MAX_IDLE_TIME);
+  boolean hasRunningAttempt() throws InterruptedException {
+    return queryLastingActivity(
+        (usage, context, node) -> usage.hasRecentActivity(context, node, MAX_IDLE_TIME));
+  }
+
+  /**
+   * Returns whether a node has the {@link RunMarker} of another machine than {@code machineTag}.
+   */
+  boolean hasOtherRun(String machineTag) throws InterruptedException {
+    return queryLastingActivity(
+        (usage, context, node) ->
+            usage.hasOtherRunMarker(context, node, machineTag, MAX_IDLE_TIME));
+  }
+
+  AdapterContext createContext() {
+    return AdapterContext.ofAttachedCluster(settings, configuration);
+  }
+
+  private boolean queryLastingActivity(NodeQuery query) throws InterruptedException {
     if (!queryNodes(query)) {
       return false;
     }
@@ -48,7 +64,7 @@ public record ClusterUsage(TrialSettings settings, LocalConfiguration configurat
     if (!(Adapters.find(settings.database().type()) instanceof NodeUsageSupport usage)) {
       return false;
     }
-    AdapterContext context = AdapterContext.ofAttachedCluster(settings, configuration);
+    AdapterContext context = createContext();
     try {
       List<CompletableFuture<Boolean>> replies =
           context.plan().getProcesses(Role.DATABASE).stream()

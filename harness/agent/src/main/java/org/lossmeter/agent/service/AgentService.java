@@ -69,6 +69,7 @@ public final class AgentService implements AgentApi {
   private final Path generationFile;
   private final CampaignManifestStore campaignManifests;
   private final ClaimTracker claims = new ClaimTracker();
+  private final RunMarkers runMarkers = new RunMarkers(claims);
   private final ClusterAssignmentStore clusterAssignments;
   private volatile long highestGeneration;
 
@@ -246,9 +247,11 @@ public final class AgentService implements AgentApi {
   @Override
   public CompletableFuture<Boolean> hasRunningAttempt(TrialSettings settings) {
     return callAsync(
-        () ->
-            new ClusterUsage(settings, LocalConfiguration.load(options.localConfigurationFile()))
-                .hasRunningAttempt());
+        () -> {
+          ClusterUsage usage =
+              new ClusterUsage(settings, LocalConfiguration.load(options.localConfigurationFile()));
+          return runMarkers.ensureMarker(usage).isClusterInUse(usage);
+        });
   }
 
   @Override

@@ -168,7 +168,7 @@ public final class ClusterOwners {
       acquiredClusterNames.add(clusterName);
       return null;
     }
-    String obstacle = "its nodes show the load or the polls of another attempt";
+    String obstacle = "its nodes show the sessions of another run of lossmeter";
     if (acquiredClusterNames.contains(clusterName)) {
       return obstacle;
     }
