@@ -1,13 +1,17 @@
 package org.lossmeter.settings;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -75,28 +79,76 @@ public record Application(
    */
   public List<String> hashCommand() {
     List<String> words = new ArrayList<>();
-    List<Path> files = new ArrayList<>();
     try {
       for (String argument : command) {
-        String path = argument.replaceFirst("^-[\\w-]+=", "");
-        File file = new File(path.startsWith("/") ? path : directory + "/" + path);
-        if (file.isFile() && (file.canExecute() || !ProgramFiles.isOutputName(file.getName()))) {
-          files.add(file.toPath());
-          words.add(
-              argument.substring(0, argument.length() - path.length())
-                  + Sha256.computeHex(file.toPath()));
-        } else {
-          words.add(argument);
-        }
+        Optional<Path> file = resolveArgument(argument).filter(Application::isInputArgument);
+        words.add(
+            file.isEmpty()
+                ? argument
+                : argument.substring(0, argument.length() - removeOption(argument).length())
+                    + Sha256.computeHex(file.get()));
       }
-      for (Path file :
-          ProgramFiles.listReferences(command, files, Path.of(directory), unused -> false)) {
+      for (Path file : listReferences(unused -> {})) {
         words.add(Sha256.computeHex(file));
       }
     } catch (IOException e) {
       throw new UsageException("cannot read a file of applications." + name + ".command: " + e, e);
     }
     return words;
+  }
+
+  /** Call it just before the program starts. */
+  public ProgramOutputs createOutputObserver() throws IOException {
+    Set<Path> paths = new LinkedHashSet<>();
+    command.forEach(argument -> resolveArgument(argument).ifPresent(paths::add));
+    listReferences(
+        path -> {
+          if (ProgramFiles.hasInputName(path)) {
+            paths.add(path);
+          }
+        });
+    paths.removeIf(
+        path ->
+            ProgramFiles.isCodeOrSystemFile(path)
+                || ProgramFiles.isOutputName(String.valueOf(path.getFileName())));
+    return new ProgramOutputs(paths);
+  }
+
+  /** {@code pathListener} gets each path that a word may name, whether it exists or not. */
+  private List<Path> listReferences(Consumer<Path> pathListener) throws IOException {
+    List<Path> files =
+        command.stream()
+            .flatMap(argument -> resolveArgument(argument).stream())
+            .filter(Application::isInputArgument)
+            .toList();
+    return ProgramFiles.listReferences(
+        command,
+        files,
+        Path.of(directory),
+        unused -> false,
+        path -> {
+          pathListener.accept(path);
+          return ProgramFiles.isInput(path) && !ProgramOutputs.isOutput(path);
+        });
+  }
+
+  private Optional<Path> resolveArgument(String argument) {
+    try {
+      return Optional.of(Path.of(directory).resolve(removeOption(argument)));
+    } catch (InvalidPathException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static String removeOption(String argument) {
+    return argument.replaceFirst("^-[\\w-]+=", "");
+  }
+
+  private static boolean isInputArgument(Path file) {
+    return Files.isRegularFile(file)
+        && (Files.isExecutable(file)
+            || !(ProgramFiles.isOutputName(String.valueOf(file.getFileName()))
+                || ProgramOutputs.isOutput(file)));
   }
 
   /** Returns the version of the statements and of a result of {@link #hashCommand}. */

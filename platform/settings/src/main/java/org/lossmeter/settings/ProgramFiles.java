@@ -27,11 +27,11 @@ public final class ProgramFiles {
   private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*(#|//).*");
   private static final String MODULE_EXTENSIONS = "py|p[lm]|rb|php|[cm]?[jt]s|lua|java|go";
   private static final Pattern MODULE_NAME = Pattern.compile(".*\\.(" + MODULE_EXTENSIONS + ")");
+  private static final Pattern CODE_NAME =
+      Pattern.compile(".*\\.(" + MODULE_EXTENSIONS + "|(ba)?sh|jar|dll)");
   private static final Pattern INPUT_NAME =
       Pattern.compile(
-          ".*\\.("
-              + MODULE_EXTENSIONS
-              + "|(ba)?sh|jar|dll|sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)");
+          CODE_NAME.pattern() + "|.*\\.(sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)");
 
   private static final Pattern OUTPUT_NAME =
       Pattern.compile(
@@ -58,12 +58,23 @@ public final class ProgramFiles {
       @Nullable Path workingDirectory,
       Predicate<Path> isCopied)
       throws IOException {
+    return listReferences(arguments, knownFiles, workingDirectory, isCopied, ProgramFiles::isInput);
+  }
+
+  /** {@code filter} gets each path that a word may name, and selects the files. */
+  static List<Path> listReferences(
+      List<String> arguments,
+      Collection<Path> knownFiles,
+      @Nullable Path workingDirectory,
+      Predicate<Path> isCopied,
+      Predicate<Path> filter)
+      throws IOException {
     Set<Path> files = new LinkedHashSet<>();
     knownFiles.forEach(file -> files.add(file.normalize()));
     int knownCount = files.size();
     List<Path> directories = Stream.ofNullable(workingDirectory).toList();
     // The extension is that of `python -m MODULE`.
-    addReferences(String.join(" ", arguments), directories, ".py", files);
+    addReferences(String.join(" ", arguments), directories, ".py", filter, files);
     List<Path> pending = new ArrayList<>(files);
     for (int index = 0; index < pending.size(); index++) {
       Path file = pending.get(index);
@@ -74,7 +85,7 @@ public final class ProgramFiles {
       String name = file.toString();
       String extension =
           MODULE_NAME.matcher(name).matches() ? name.substring(name.lastIndexOf('.')) : "";
-      addReferences(readScript(file), searchPath, extension, files);
+      addReferences(readScript(file), searchPath, extension, filter, files);
       files.stream().skip(pending.size()).forEach(pending::add);
     }
     return files.stream().skip(knownCount).toList();
@@ -82,7 +93,11 @@ public final class ProgramFiles {
 
   /** A word can also be a module's name, which omits {@code extension} and has dots for slashes. */
   private static void addReferences(
-      String text, List<Path> directories, String extension, Set<Path> files) {
+      String text,
+      List<Path> directories,
+      String extension,
+      Predicate<Path> filter,
+      Set<Path> files) {
     for (String word : WORD.matcher(text).results().map(MatchResult::group).distinct().toList()) {
       String module = word.replaceFirst("^\\.+(?=\\w)", "").replaceAll("(?<=\\w)\\.", "/");
       // "$DIRECTORY/file" leaves a word whose prefix is unknown.
@@ -92,18 +107,31 @@ public final class ProgramFiles {
             name.startsWith("/")
                 ? Stream.of(Path.of(name))
                 : directories.stream().map(directory -> directory.resolve(name));
-        candidates.map(Path::normalize).filter(ProgramFiles::isInput).forEach(files::add);
+        candidates.map(Path::normalize).filter(filter).forEach(files::add);
       }
     }
   }
 
-  private static boolean isInput(Path file) {
+  static boolean isInput(Path file) {
     return !SYSTEM_PATH.matcher(file.toString()).matches()
         && Files.isRegularFile(file)
         && Files.isReadable(file)
         && (Files.isExecutable(file)
             || (INPUT_NAME.matcher(file.toString()).matches()
                 && !isOutputName(String.valueOf(file.getFileName()))));
+  }
+
+  /** Returns whether {@link #isInput} can accept {@code file} for its name, once that exists. */
+  static boolean hasInputName(Path file) {
+    return INPUT_NAME.matcher(file.toString()).matches();
+  }
+
+  /** Returns whether {@code file} is a program, or belongs to the operating system. */
+  static boolean isCodeOrSystemFile(Path file) {
+    String name = file.toString();
+    return CODE_NAME.matcher(name).matches()
+        || SYSTEM_PATH.matcher(name).matches()
+        || Files.isExecutable(file);
   }
 
   /** Returns whether {@code fileName} marks a file that a program writes. */

@@ -7,6 +7,9 @@ import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -64,19 +67,59 @@ class LocalConfigurationTest {
 
   @Test
   void applicationsDigestOmitsAnOutputOfAnyName() throws IOException {
-    Application application =
-        loadText("applications: {a: {command: [tee, payments.csv], read: 'SELECT 1, 2'}}")
-            .applications()
-            .get("a");
+    Application application = loadScript("tee $1 >state.json");
+    List<String> before = application.hashCommand();
+    ProgramOutputs outputs = application.createOutputObserver();
+
+    Path argument = Files.writeString(directory.resolve("payments.csv"), "11,1");
+    Files.writeString(directory.resolve("state.json"), "{}");
+    outputs.pollFiles(/* startingOrStopping= */ false);
+
+    assertThat(application.hashCommand()).isEqualTo(before);
+    Files.setLastModifiedTime(argument, FileTime.from(Instant.now().plus(Duration.ofHours(1))));
+    assertThat(application.hashCommand()).as("after an edit between trials").isNotEqualTo(before);
+  }
+
+  @Test
+  void existingFileIsAnOutputOnlyIfItKeepsChangingUnderLoad() throws IOException {
+    Application application = loadScript("cat $1");
+    Path file = Files.writeString(directory.resolve("payments.csv"), "1");
+    ProgramOutputs outputs = application.createOutputObserver();
+
+    for (String content : List.of("12", "123", "1234")) {
+      assertThat(application.hashCommand()).doesNotContain("payments.csv");
+      Files.writeString(file, content);
+      outputs.pollFiles(/* startingOrStopping= */ false);
+    }
+
+    outputs.unmarkUnchangedFiles();
+    assertThat(application.hashCommand()).contains("payments.csv");
+
+    application.createOutputObserver().unmarkUnchangedFiles();
+    assertThat(application.hashCommand())
+        .as("after a run that left it")
+        .doesNotContain("payments.csv");
+  }
+
+  @Test
+  void applicationsDigestCannotFollowAComputedPath() throws IOException {
+    Application application = loadScript(". ./pool-$(date +%a).conf");
     List<String> before = application.hashCommand();
 
-    Files.writeString(directory.resolve("payments.csv"), "11,1");
+    Files.writeString(directory.resolve("pool-Mon.conf"), "retries=0");
 
     List<String> after = application.hashCommand();
-    KnownIssue.expectFailure(
-        "application-output-changes-version",
+    KnownIssue.expectStatedLimit(
+        "undeclared-program-input",
         "the hashed command",
-        () -> assertThat(after).as("the hashed command").isEqualTo(before));
+        () -> assertThat(after).as("the hashed command").isNotEqualTo(before));
+  }
+
+  private Application loadScript(String script) throws IOException {
+    Files.writeString(directory.resolve("app.sh"), script);
+    return loadText("applications: {a: {command: [sh, app.sh, payments.csv], read: 'SELECT 1, 2'}}")
+        .applications()
+        .get("a");
   }
 
   @Test

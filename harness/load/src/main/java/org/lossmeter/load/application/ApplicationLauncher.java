@@ -72,7 +72,10 @@ public final class ApplicationLauncher {
                 "LOSSMETER_ATTEMPT", plan.attemptId(),
                 "LOSSMETER_TIMEOUT_MILLIS", Long.toString(settings.load().timeout().toMillis())));
     return new ApplicationProcess(
-        builder, nodeByAddress, "logs/" + worker.name() + "/" + ApplicationProcess.LOG_FILE);
+        builder,
+        nodeByAddress,
+        "logs/" + worker.name() + "/" + ApplicationProcess.LOG_FILE,
+        application.createOutputObserver());
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.process.ProcessGroups;
+import org.lossmeter.settings.ProgramOutputs;
 
 /**
  * Runs the user's program in a process group that ends with the worker, and starts it again after
@@ -29,6 +30,7 @@ public final class ApplicationProcess implements Program {
   /** Longer than any answer, so a truncated line is malformed. */
   private static final int MAX_LINE_BYTES = 1_000;
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
   /** How long the program may take to exit once its standard input has ended. */
@@ -37,6 +39,7 @@ public final class ApplicationProcess implements Program {
   private final ProcessBuilder builder;
   private final Map<String, String> nodeByAddress;
   private final String logName;
+  private final ProgramOutputs writtenFiles;
   private final ThreadFactory threads = new DefaultThreadFactory("application", true);
   private final BlockingQueue<Output> outputs = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
   private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -45,8 +48,15 @@ public final class ApplicationProcess implements Program {
   /** The input of the running process, or of the first one before its start. */
   private volatile BlockingQueue<String> inputs = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
 
+  private volatile boolean answered;
+
   /** {@code logName} tells the user where the standard error of {@code builder} goes. */
-  ApplicationProcess(ProcessBuilder builder, Map<String, String> nodeByAddress, String logName) {
+  ApplicationProcess(
+      ProcessBuilder builder,
+      Map<String, String> nodeByAddress,
+      String logName,
+      ProgramOutputs writtenFiles) {
+    this.writtenFiles = writtenFiles;
     this.builder = ProcessGroups.bindToParent(builder);
     this.nodeByAddress = nodeByAddress;
     this.logName = logName;
@@ -96,12 +106,14 @@ public final class ApplicationProcess implements Program {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
+      writtenFiles.unmarkUnchangedFiles();
       stopped.complete(null);
     }
   }
 
   /** Returns how the process ended. */
   private String runProcess() throws InterruptedException {
+    boolean starting = !answered;
     Process process;
     try {
       process = builder.start();
@@ -113,14 +125,19 @@ public final class ApplicationProcess implements Program {
     writer.start();
     Thread reader = threads.newThread(() -> readOutput(process.getInputStream()));
     reader.start();
-    while (!process.waitFor(20, TimeUnit.MILLISECONDS) && stopRequest.getCount() > 0) {
-      // Waits for an exit or a stop.
+    while (!process.waitFor(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        && stopRequest.getCount() > 0) {
+      // A change can precede the first answer and be seen only after it.
+      boolean stillStarting = !answered;
+      writtenFiles.pollFiles(starting);
+      starting = stillStarting;
     }
     writer.interrupt();
     process.waitFor(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     ProcessGroups.killGroup(process);
     // A descendant outside the group can keep the pipe open.
     reader.join(EXIT_TIMEOUT.toMillis());
+    writtenFiles.pollFiles(/* startingOrStopping= */ true);
     return "exited with code %d; %s has its standard error".formatted(process.waitFor(), logName);
   }
 
@@ -144,6 +161,7 @@ public final class ApplicationProcess implements Program {
     try (pipe) {
       for (int next = pipe.read(); next >= 0; next = pipe.read()) {
         if (next == '\n') {
+          answered = true;
           String text = line.toString(StandardCharsets.UTF_8);
           outputs.put(new Line(line.size() < MAX_LINE_BYTES ? text : text + " (truncated)"));
           line.reset();

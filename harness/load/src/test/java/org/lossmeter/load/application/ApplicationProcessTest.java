@@ -2,6 +2,8 @@ package org.lossmeter.load.application;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +11,12 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Polling;
+import org.lossmeter.settings.Application;
+import org.lossmeter.settings.ProgramOutputs;
 
 class ApplicationProcessTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -53,9 +60,40 @@ class ApplicationProcessTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo 1 >>$0; echo ready; cat",
+        "echo ready; while read line; do :; done; echo 1 >>$0"
+      })
+  void fileThatTheProgramWritesKeepsItsVersion(String script, @TempDir Path directory)
+      throws Exception {
+    Application application =
+        new Application(
+            "a", directory.toString(), List.of("sh", "-c", script, "payments.csv"), List.of(), "");
+    List<String> expectedWords = application.hashCommand();
+    Files.writeString(directory.resolve("payments.csv"), "of an earlier run");
+    Program program =
+        new ApplicationProcess(
+            new ProcessBuilder(application.command()).directory(directory.toFile()),
+            Map.of(),
+            "application.log",
+            application.createOutputObserver());
+
+    program.start();
+    awaitOutput(program);
+    program.stop().get();
+
+    assertThat(application.hashCommand()).isEqualTo(expectedWords);
+  }
+
   private static Program startScript(String script) {
     Program program =
-        new ApplicationProcess(new ProcessBuilder("sh", "-c", script), Map.of(), "application.log");
+        new ApplicationProcess(
+            new ProcessBuilder("sh", "-c", script),
+            Map.of(),
+            "application.log",
+            new ProgramOutputs(List.of()));
     program.start();
     return program;
   }
