@@ -6,9 +6,15 @@
 
 **Cause.** The [wider digest](application-script-not-in-version.md) took every file for input, except under five extensions.
 
-**Fix, in part.** A text, CSV, JSON or XML file is also output if a word of its name says so. An output of any other name remains a known issue. Omitting all such files,
-as 0.4.0 did, would pool the rounds of an edited configuration and so allow a false `yes`, which is worse. A complete fix must observe which files the program writes; it was not tried.
+**First fix.** A text, CSV, JSON or XML file is also output if a word of its name says so. That left outputs of any other name. Omitting all such files,
+as 0.4.0 did, would pool the rounds of an edited configuration and so allow a false `yes`, which is worse.
 
-**Cost.** An input file with such a name is not part of an application's version, nor of a tool's if only a script names it.
+**Fix.** While the program runs, its worker polls the size and time of each named file that is no program. One that is created, changes at the program's start or exit, or changes three times is an output.
+The digest is needed at set-up, so the result must outlast the trial: it is an empty marker file beside the output, whose time is renewed during each run. An edit after that time, or a run that
+leaves the file unchanged, makes it an input again, so a wrong guess does not last.
 
-**Tests.** `LocalConfigurationTest.applicationsDigestFollowsItsInputAndNotItsOutput`, and `applicationsDigestOmitsAnOutputOfAnyName` for the known issue.
+**Rejected.** `/proc/PID/fd` misses a program that opens its file for each line. An overlay mount needs root. Extended attributes are missing on some file systems, and a local agent's directory does not outlast its run.
+
+**Cost.** A marker file in the user's directory. An output that exists before the first trial gives the trials that start before its first change a version of their own. An input with an output's name is not part of the version.
+
+**Tests.** `LocalConfigurationTest.applicationsDigestOmitsAnOutputOfAnyName` and `existingFileIsAnOutputOnlyIfItKeepsChangingUnderLoad`, and `ApplicationProcessTest.fileThatTheProgramWritesKeepsItsVersion`.

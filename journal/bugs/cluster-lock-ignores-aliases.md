@@ -9,6 +9,6 @@
 **Fix.** There is a lock for each name and resolved address of each node, shared by all accounts. With the locks held, the owner asks the nodes for sessions of lossmeter that stay active.
 A new run is then refused, because a waiting one would start in the other's gap between two attempts. A run that has had an attempt waits instead, because the load may come from its own lost machine.
 
-**Cost.** One query per node before each attempt, which takes a second on Redis. A run on another machine can still start while no load is visible. No lock in the database closes that gap, because the fault can lose it.
+**Cost.** One query per node before each attempt, which takes a second on Redis. A run on another machine could still start while no load was visible, until [a marker](two-runs-one-cluster.md) closed that gap.
 
 **Test.** `ClusterOwnerTest.lockCoversEveryNameOfANode` and `attemptOfAnotherMachineIsVisibleOnTheNodes`, and `ClusterOwnersTest.visibleLoadRefusesANewRunAndDelaysARunningOne`.

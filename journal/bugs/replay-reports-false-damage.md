@@ -10,6 +10,6 @@ transactions. The errant rows held auto-increment values that the new primary ha
 **Fix.** A node with errant transactions catches up only if `read` returns no row on it. Looking for errant rows in `read` was rejected: a write that the application
 repeated on the new primary has the same identity under another key.
 
-**Cost.** On such a node, only an empty or unreadable table is reported. The rest is the known issue `diverged-node-hides-application-damage`; 0.4.0 reported none of it.
+**Cost.** On such a node, only an empty or unreadable table is reported. The ledger [now covers the rest](replica-damage-erased-by-restore.md); 0.4.0 reported none of it.
 
 **Test.** `UserTableCopierTest.errantRowThatCollidesWithAnIgnoredInsertIsNoDamage`.

@@ -193,6 +193,21 @@ class ClusterOwnerTest extends AgentFixture {
   }
 
   @Test
+  void deletionAfterTheCleanupNeedsOnePrimary() throws IOException {
+    Path deletionFile = directory.resolve(FakeObserver.DELETION_FILE);
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+
+    Files.writeString(directory.resolve(FakeObserver.PRIMARIES_FILE), APPENDER + "\n" + SHELL);
+    assertThatThrownBy(api.retryProbeDataDeletion(GENERATION, ATTEMPT_ID)::join)
+        .hasMessageContainingAll("expected one primary", "DROP");
+    assertThat(deletionFile).doesNotExist();
+
+    Files.writeString(directory.resolve(FakeObserver.PRIMARIES_FILE), SHELL);
+    api.retryProbeDataDeletion(GENERATION, ATTEMPT_ID).join();
+    assertThat(deletionFile).hasContent(SHELL);
+  }
+
+  @Test
   void stoppedAttemptRunsNoHook() {
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
 

@@ -91,7 +91,10 @@ public final class FakeAdapter
 
   @Override
   public ClusterObserver createClusterObserver(AdapterContext context) {
-    throw new UnsupportedOperationException();
+    if (context.plan().settings().database().cluster() == null) {
+      throw new UnsupportedOperationException();
+    }
+    return new FakeObserver(resolveMarkerFile(context, "").resolveSibling(""));
   }
 
   @Override

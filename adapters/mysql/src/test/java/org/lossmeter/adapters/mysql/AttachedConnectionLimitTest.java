@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import org.lossmeter.adapters.sql.SqlSessionPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -22,6 +21,7 @@ import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DatabaseLogin;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.LoadSession;
 import org.lossmeter.adapters.testkit.ProbeSession;
 import org.lossmeter.adapters.testkit.ServerCluster;
