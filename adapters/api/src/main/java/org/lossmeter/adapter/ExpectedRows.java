@@ -43,14 +43,15 @@ public record ExpectedRows(
     if (pastFork || !witnesses.intersect(stored).isEmpty()) {
       return absent;
     }
+    IdentitySet present = required.intersect(stored);
     IdentitySet passed = new IdentitySet();
-    if (ordered) {
-      IdentitySet present = required.intersect(stored);
-      for (int clientId : present.getClientIds()) {
+    for (int clientId : present.getClientIds()) {
+      // An application commits in any order, so only the probes show that the node has come so far.
+      if (slots.isApplicationClient(clientId) ? absentProbes.isEmpty() : ordered) {
         passed.add(clientId, 1, present.getRanges(clientId).getMaximum());
       }
     }
-    return absentProbes.intersect(passed);
+    return absent.intersect(passed);
   }
 
   public byte[] encodeRows() {

@@ -64,6 +64,16 @@ class SharedHistoryTest {
   }
 
   @Test
+  void gapInTheApplicationsRowsIsDamageOnlyOnANodeWithAllProbes() throws IOException {
+    addProbes(SECOND);
+    addApplicationAcks(FIRST.node(), 11, 20);
+    IdentitySet gap = createRange(2, 14, 14);
+
+    assertThat(findMissingRows(createRows(15, 15).subtract(gap))).isEqualTo(new IdentitySet());
+    assertThat(findMissingRows(createRows(20, 20).subtract(gap))).isEqualTo(gap);
+  }
+
+  @Test
   void lastProbesShowThatANodeHasCaughtUpWithoutAFailover() throws IOException {
     outcomes.addAcks(1, 11, 40, FIRST);
     addApplicationAcks(FIRST.node(), 11, 40);
