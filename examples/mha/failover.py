@@ -154,8 +154,11 @@ def apply_relay_log(server: Server) -> None:
     deadline = time.monotonic() + APPLY_TIMEOUT_SECONDS
     while channel := server.query_channel():
         received_count, applied_count = server.count_transactions()
-        if applied_count >= received_count or channel["Replica_SQL_Running"] == "No":
+        if applied_count >= received_count:
             return
+        # Like MHA, it promotes no node then, because that would delete the relay log.
+        if channel["Replica_SQL_Running"] == "No":
+            raise pymysql.OperationalError(f"the applier of {server} has stopped with a backlog")
         if time.monotonic() > deadline:
             raise pymysql.OperationalError(f"{server} has not applied its relay log")
         time.sleep(0.2)

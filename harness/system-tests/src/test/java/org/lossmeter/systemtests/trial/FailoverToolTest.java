@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,29 @@ class FailoverToolTest {
             "database.type=mariadb failover.tool=mha replication.ack_point=receive fault.type=kill-9 fault.count=2")) {
       assertThat(trial.awaitResult(0).get("rounds")).hasSize(2);
     }
+  }
+
+  @Test
+  void mhaScriptPromotesNoReplicaWhoseApplierHasStoppedWithABacklog() throws Exception {
+    String script =
+        """
+        import failover
+        class Replica:
+            def query_channel(self): return {"Replica_SQL_Running": "No"}
+            def count_transactions(self): return 10, 9
+        failover.apply_relay_log(Replica())
+        """;
+    ProcessBuilder builder =
+        new ProcessBuilder("/usr/bin/python3", "-B", "-c", script)
+            .directory(EXAMPLES.resolve("mha").toFile())
+            .redirectErrorStream(true);
+    builder
+        .environment()
+        .putAll(Map.of("LOSSMETER_USER", "", "LOSSMETER_PASSWORD_FILE", "/dev/null"));
+
+    assertThat(builder.start().getInputStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("has stopped with a backlog");
   }
 
   @Test
