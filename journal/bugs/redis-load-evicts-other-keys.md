@@ -14,7 +14,7 @@ settled, so each worker also stops at its share of the memory that was free at i
 to every node, and reads its first write back from every replica.
 
 **Cost.** The estimate is up to a third too high, so a load that would only just fit is refused. Memory that another
-application takes during the trial is not seen.
+application takes during the trial [was not seen](redis-foreign-memory-eviction.md).
 
 **A gap in the first fix.** A second independent tester (a model) evicted about 1,100 keys with 4,096-byte values and a load that
 ran into its budget. A factor of 1.25 covered the worst size class exactly, but not the list's node. The factor is now 1.35, also for

@@ -3,7 +3,7 @@ package org.lossmeter.adapters.redis;
 import java.util.Optional;
 import org.lossmeter.adapter.WriteConnection;
 
-/** A load connection that accepts no write once {@code budget} is exhausted. */
+/** A load connection that accepts no write while {@code budget} is exhausted. */
 record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
     implements WriteConnection {
   @Override

@@ -1,11 +1,16 @@
 package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.LoadSettings;
@@ -25,7 +30,17 @@ final class MemoryBudget {
 
   private static final int CONNECTION_BYTES = 64 << 10;
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Covers the writes until the next poll's reply. */
+  private static final int MARGIN_SECONDS = 2;
+
+  private static final int MARGIN_BYTES = 2 << 20;
+
   private final AtomicLong remainingBytes;
+
+  /** The nodes whose free memory was below the margin at their last poll. */
+  private final Set<String> fullNodes = ConcurrentHashMap.newKeySet();
 
   /** Negative while this worker has not sent its share of the planned writes. */
   private final AtomicLong unplannedWriteCount;
@@ -95,8 +110,45 @@ final class MemoryBudget {
     return new MemoryBudget(Collections.min(availableBytes) / load.workers(), load, growth);
   }
 
+  /**
+   * Polls {@code node} while {@code active} holds, because another application may take the memory
+   * that was free at the start.
+   */
+  void monitorNode(
+      String node, RedisConnector connector, LoadSettings load, BooleanSupplier active) {
+    BlockingTasks.scheduleTask(
+        "polling the memory of " + node,
+        POLL_INTERVAL,
+        () -> {
+          if (active.getAsBoolean()) {
+            if (isFull(node, connector, load)) {
+              fullNodes.add(node);
+            } else {
+              fullNodes.remove(node);
+            }
+            monitorNode(node, connector, load, active);
+          }
+        });
+  }
+
+  /** A node that a fault has made unreachable must not stop the load. */
+  private static boolean isFull(String node, RedisConnector connector, LoadSettings load) {
+    try {
+      ServerInfo info = connector.queryInfo(node);
+      long limitBytes = info.getNumber(getLimitName(info));
+      long usedBytes = info.getNumber("used_memory") - info.getNumber("mem_not_counted_for_evict");
+      double writeBytes =
+          estimateStoredBytes(ProbeCodec.HEADER_BYTES + load.computeMeanPayloadBytes());
+      long marginWriteCount = Math.min(MARGIN_SECONDS * load.rate(), load.computeWriteCount() / 4);
+      return limitBytes > 0
+          && limitBytes - usedBytes < MARGIN_BYTES + marginWriteCount * writeBytes;
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+
   boolean isExhausted() {
-    return remainingBytes.get() <= 0;
+    return remainingBytes.get() <= 0 || !fullNodes.isEmpty();
   }
 
   /** A write beyond the plan may create a key for which no memory was reserved. */

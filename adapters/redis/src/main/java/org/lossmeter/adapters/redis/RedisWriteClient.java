@@ -22,6 +22,8 @@ import org.lossmeter.network.Dialer;
 import org.lossmeter.network.ReplyDelivery;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /** Opens load connections, with TLS and through {@code database.endpoint} if those are set. */
 final class RedisWriteClient implements WriteClient {
@@ -32,6 +34,7 @@ final class RedisWriteClient implements WriteClient {
   private final AttemptPlan plan;
   private final RedisConnector connector;
   private @Nullable CompletableFuture<MemoryBudget> budget;
+  private volatile boolean closed;
 
   RedisWriteClient(AdapterContext context) {
     AdapterContext routed = context.routeLoad();
@@ -82,9 +85,17 @@ final class RedisWriteClient implements WriteClient {
   /** Queries the nodes once, unless that fails. */
   private synchronized CompletableFuture<MemoryBudget> requestBudget() {
     if (budget == null || budget.isCompletedExceptionally()) {
-      budget = BlockingTasks.callAsync(() -> MemoryBudget.queryWorkerShare(plan, connector));
+      budget = BlockingTasks.callAsync(this::startBudget);
     }
     return budget;
+  }
+
+  private MemoryBudget startBudget() throws IOException {
+    MemoryBudget share = MemoryBudget.queryWorkerShare(plan, connector);
+    for (ProcessPlan node : plan.getProcesses(Role.DATABASE)) {
+      share.monitorNode(node.name(), connector, plan.settings().load(), () -> !closed);
+    }
+    return share;
   }
 
   private CompletableFuture<WriteConnection> openConnection(
@@ -113,5 +124,6 @@ final class RedisWriteClient implements WriteClient {
   @Override
   public void close() {
     // The caller owns the connections.
+    closed = true;
   }
 }

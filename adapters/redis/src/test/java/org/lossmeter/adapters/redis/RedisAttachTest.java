@@ -131,6 +131,32 @@ class RedisAttachTest {
   }
 
   @Test
+  void shouldPauseTheLoadWhileAnotherApplicationHasTakenTheMemory() throws Exception {
+    connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.configSet("maxmemory", "32mb"));
+    EventLoopGroup loops = EventLoops.createGroup(1, "test-load");
+    EventLoop loop = loops.next();
+    try (WriteClient client =
+        new RedisWriteClient(cluster.createAttachedContext(login, SMALL_LOAD))) {
+      WriteConnection connection =
+          loop.submit(() -> client.connect(NODE_1, loop, new RecordingListener())).get().get();
+      assertThat(connection.isThrottled()).isFalse();
+
+      for (int count = 0;
+          connector.queryInfo(NODE_1).getNumber("used_memory") < 31 << 20;
+          count++) {
+        String key = "cache:" + count;
+        connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.setrange(key, 200_000, "v"));
+      }
+      await().atMost(TIMEOUT).until(connection::isThrottled);
+
+      connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.flushAll());
+      await().atMost(TIMEOUT).until(() -> loop.submit(connection::isWritable).get());
+    } finally {
+      EventLoops.shutDownGroup(loops);
+    }
+  }
+
+  @Test
   void shouldCountTheKeysOfWritesBeyondThePlan() throws IOException {
     connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.configSet("maxmemory", "20mb"));
     String[] load =
