@@ -19,20 +19,24 @@ import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.PrimaryRole;
+import org.lossmeter.database.runtime.IoTask;
 import org.lossmeter.database.runtime.Link;
+import org.lossmeter.network.DirectHandler;
 import org.lossmeter.network.Resp;
 import org.lossmeter.process.ProcessContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A {@link Link} over TCP. Each message has a 4-byte length prefix. */
-public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+public final class ChannelLink extends DirectHandler implements Link {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChannelLink.class);
   private static final WriteBufferWaterMark SEND_BUFFER =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
 
   private final ServerLoop loop;
-  private final ByteWriter message = new ByteWriter();
+  private final ByteWriter input = new ByteWriter();
+  private final ByteWriter output = new ByteWriter();
+  private final IoTask deliveryTask = this::deliverMessages;
   private final Listener listener;
   private @Nullable Channel channel;
 
@@ -42,7 +46,6 @@ public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> impl
   private boolean closed;
 
   private ChannelLink(ServerLoop loop, Function<Link, Listener> listenerFactory) {
-    super(ByteBuf.class);
     this.loop = loop;
     this.listener = listenerFactory.apply(this);
   }
@@ -66,21 +69,15 @@ public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> impl
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    super.handlerAdded(context);
     channel = context.channel();
     channel.config().setWriteBufferWaterMark(SEND_BUFFER);
-    context
-        .pipeline()
-        .addBefore(
-            context.name(),
-            null,
-            new LengthFieldBasedFrameDecoder(
-                Integer.BYTES + Frames.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (upgradeRequest != null) {
-      context.writeAndFlush(Unpooled.wrappedBuffer(upgradeRequest), context.voidPromise());
+      sendBytes(upgradeRequest, upgradeRequest.length);
       upgradeRequest = null;
     }
     channelWritabilityChanged(context);
@@ -99,12 +96,10 @@ public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> impl
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+  protected void receiveBytes(byte[] bytes, int length) {
     if (!closed) {
-      message.clear();
-      message.reserveBytes(bytes.readableBytes());
-      bytes.readBytes(message.getArray(), 0, message.getLength());
-      loop.runTask(this::deliverMessage);
+      input.writeBytes(bytes, 0, length);
+      loop.runTask(deliveryTask);
     }
   }
 
@@ -127,10 +122,10 @@ public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> impl
   @Override
   public void sendMessage(ByteReader bytes) {
     if (!closed && channel != null) {
-      int length = bytes.getRemaining();
-      ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + length);
-      buffer.writeInt(length).writeBytes(bytes.getArray(), bytes.getOffset(), length);
-      channel.writeAndFlush(buffer, channel.voidPromise());
+      output.clear();
+      output.writeInt(bytes.getRemaining());
+      output.writeBytes(bytes.getArray(), bytes.getOffset(), bytes.getRemaining());
+      sendBytes(output.getArray(), output.getLength());
     }
   }
 
@@ -142,12 +137,32 @@ public final class ChannelLink extends SimpleChannelInboundHandler<ByteBuf> impl
     }
   }
 
-  private void deliverMessage() throws IOException {
+  /** Delivers the complete messages in {@link #input}, and keeps an incomplete last one. */
+  private void deliverMessages() throws IOException {
+    ByteReader unread = input.asReader();
     try {
-      listener.onMessage(message.asReader());
+      while (!closed && hasCompleteMessage(unread)) {
+        listener.onMessage(unread.readSlice(unread.readInt()));
+      }
+      if (unread.getOffset() > 0) {
+        input.clear();
+        input.writeBytes(unread.getArray(), unread.getOffset(), unread.getRemaining());
+      }
     } catch (MalformedDataException e) {
       LOGGER.warn("Closing a replication link: {}", e.getMessage());
       close();
     }
+  }
+
+  private static boolean hasCompleteMessage(ByteReader unread) {
+    if (unread.getRemaining() < Integer.BYTES) {
+      return false;
+    }
+    int length = unread.duplicate().readInt();
+    if (length < 0 || length > Frames.MAX_FRAME_BYTES) {
+      throw new MalformedDataException(
+          "message length is " + length + "; expected 0 to " + Frames.MAX_FRAME_BYTES);
+    }
+    return length <= unread.getRemaining() - Integer.BYTES;
   }
 }

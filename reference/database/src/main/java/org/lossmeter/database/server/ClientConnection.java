@@ -260,7 +260,8 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
     sendBuffer(output);
     byte[] input = parser.takeInput();
     channel.config().setAutoRead(true);
-    channel.pipeline().replace(this, null, handler);
+    // A replacement would detach the socket's receiver after the new handler has attached itself.
+    channel.pipeline().remove(this).addLast(handler);
     if (input.length > 0) {
       channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(input));
     }
