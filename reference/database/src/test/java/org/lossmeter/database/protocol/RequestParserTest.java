@@ -31,7 +31,8 @@ class RequestParserTest {
       Resp.writeArrayHeader(input, request.size());
       request.forEach(argument -> Resp.writeBulk(input, argument));
     }
-    RequestParser parser = new RequestParser();
+    ByteSlices sharedRequest = new ByteSlices();
+    RequestParser parser = new RequestParser(sharedRequest);
     List<List<byte[]>> parsed = new ArrayList<>();
 
     byte[] bytes = input.toByteArray();
@@ -48,6 +49,8 @@ class RequestParserTest {
       }
       parser.retainInput();
       Arrays.fill(chunk, (byte) 0);
+      Arrays.fill(sharedRequest.getArray(), (byte) 0);
+      sharedRequest.clear();
     }
 
     assertThat(parsed).usingRecursiveComparison().isEqualTo(requests);
@@ -112,7 +115,7 @@ class RequestParserTest {
   }
 
   private static RequestParser createParser(byte[] input) {
-    RequestParser parser = new RequestParser();
+    RequestParser parser = new RequestParser(new ByteSlices());
     parser.addInput(input, input.length);
     return parser;
   }
