@@ -37,6 +37,7 @@ public final class DatabaseServer implements AutoCloseable {
   public static DatabaseServer start(ProcessContext context, Storage storage) throws IOException {
     ProcessConfiguration configuration = context.getConfiguration();
     TrialSettings settings = context.getPlan().settings();
+    Path runtimeDirectory = Path.of(configuration.runtimeDirectory());
     NodeOptions options =
         new NodeOptions(
             context.getName(),
@@ -46,8 +47,7 @@ public final class DatabaseServer implements AutoCloseable {
             settings.failover().restartAsPrimary(),
             StateStore.DEFAULT_MEMTABLE_BYTES,
             MultipartFile.DEFAULT_PART_BYTES,
-            LogRetention.computeBytes(settings));
-    Path runtimeDirectory = Path.of(configuration.runtimeDirectory());
+            LogRetention.loadBytes(settings, runtimeDirectory));
     Storage runtimeStorage = FileStorage.open(runtimeDirectory, runtimeDirectory);
     ServerLoop loop = new ServerLoop(!options.groupCommitInterval().isZero());
     NodeEnvironment environment =

@@ -18,7 +18,12 @@ public record LogHistory(List<LogPosition> epochEnds) {
 
   /** Returns the end of the log without the batches of {@code epoch}. */
   public LogPosition findEndWithout(long epoch) {
-    return new LogHistory(epochEnds.stream().filter(end -> end.epoch() != epoch).toList()).getEnd();
+    for (int index = epochEnds.size() - 1; index >= 0; index--) {
+      if (epochEnds.get(index).epoch() != epoch) {
+        return epochEnds.get(index);
+      }
+    }
+    return LogPosition.START;
   }
 
   /** Returns the history after the log was extended by one batch, or truncated, to {@code end}. */

@@ -1,7 +1,11 @@
 package org.lossmeter.database.replication;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lossmeter.common.Json;
 import org.lossmeter.database.log.LogPosition;
 import org.lossmeter.settings.ReplicationMode;
 
@@ -39,5 +43,54 @@ public record NodeReport(
     LogPosition inherited) {
   public String formatProcessIdentity() {
     return node + "." + incarnation;
+  }
+
+  /**
+   * Returns the bytes of {@link Json#toBytes}. A node is polled many times per second from its
+   * start on, when the mapper's reflection would still run in the interpreter.
+   */
+  public byte[] encodeJson() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = Json.getMapper().getFactory().createGenerator(bytes)) {
+      json.writeStartObject();
+      json.writeStringField("node", node);
+      json.writeNumberField("incarnation", incarnation);
+      json.writeBooleanField("primary", primary);
+      json.writeNumberField("term", term);
+      json.writeBooleanField("caught_up", caughtUp);
+      json.writeBooleanField("disk_unverified", diskUnverified);
+      json.writeBooleanField("log_applied", logApplied);
+      json.writeBooleanField("backlog_applied", backlogApplied);
+      if (upstream != null) {
+        json.writeStringField("upstream", upstream);
+      }
+      writeNames(json, "replica_set", replicaSet);
+      writeNames(json, "connected_peers", connectedPeers);
+      json.writeStringField("effective_mode", effectiveMode.getLabel());
+      writePosition(json, "received", received);
+      writePosition(json, "synced", synced);
+      writePosition(json, "applied", applied);
+      writePosition(json, "inherited", inherited);
+      json.writeEndObject();
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void writeNames(JsonGenerator json, String field, List<String> names)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (String name : names) {
+      json.writeString(name);
+    }
+    json.writeEndArray();
+  }
+
+  private static void writePosition(JsonGenerator json, String field, LogPosition position)
+      throws IOException {
+    json.writeObjectFieldStart(field);
+    json.writeNumberField("epoch", position.epoch());
+    json.writeNumberField("record_count", position.recordCount());
+    json.writeNumberField("offset", position.offset());
+    json.writeEndObject();
   }
 }

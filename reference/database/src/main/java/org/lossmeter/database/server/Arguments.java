@@ -33,10 +33,12 @@ final class Arguments {
   /** Returns the element of {@code choices} that equals the argument, ignoring case. */
   static String parseChoice(ByteSlices request, int index, List<String> choices) {
     String text = request.getText(index);
-    return choices.stream()
-        .filter(text::equalsIgnoreCase)
-        .findFirst()
-        .orElseThrow(() -> createRefusal(index, "one of " + choices, text));
+    for (String choice : choices) {
+      if (text.equalsIgnoreCase(choice)) {
+        return choice;
+      }
+    }
+    throw createRefusal(index, "one of " + choices, text);
   }
 
   private static RefusedCommandException createRefusal(int index, String expected, String actual) {

@@ -50,7 +50,7 @@ final class RoleCommands {
       case STALLAPPLY -> node.setApplyStalled(Arguments.parseBoolean(request, 1));
       default -> {}
     }
-    Resp.writeBulk(output, Json.toBytes(node.createReport()));
+    Resp.writeBulk(output, node.createReport().encodeJson());
   }
 
   /** Replies in the form of Redis's {@code ROLE}. Offsets are record counts. */
@@ -88,7 +88,7 @@ final class RoleCommands {
             "upstream:" + Objects.toString(report.upstream(), ""),
             "replica_set:" + String.join(",", report.replicaSet()),
             "connected_peers:" + String.join(",", report.connectedPeers()),
-            "effective_mode:" + Json.getMapper().convertValue(report.effectiveMode(), String.class),
+            "effective_mode:" + report.effectiveMode().getLabel(),
             "awaits_replica:" + (primary != null && primary.isAwaitingReplica() ? 1 : 0),
             "received_records:" + report.received().recordCount(),
             "synced_records:" + report.synced().recordCount(),

@@ -55,8 +55,9 @@ final class ThreadWorker implements BackgroundWorker {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void completeJob(Job job) throws IOException {
-    if (job.equals(currentJob)) {
+    if (job == currentJob) {
       IoFutures.awaitResult(job.result());
       currentJob = null;
       job.completion().run();
