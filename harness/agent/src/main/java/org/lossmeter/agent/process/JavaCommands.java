@@ -46,6 +46,24 @@ public final class JavaCommands {
   /** For a role that allocates little. It saves 6 MB per process; see journal/jit-settings.md. */
   private static final List<String> SMALL_HEAP_OPTIONS = List.of("-Xms8m", "-XX:NewSize=2m");
 
+  /** For a built-in node, which most rounds restart; see journal/node-restarts.md. */
+  private static final List<String> DATABASE_OPTIONS =
+      List.of(
+          // Each growth of the heap takes a full collection, and 25 to 30 MB are live.
+          "-Xms56m",
+          "-XX:NewSize=8m",
+          // Reflection occurs only at the start, where generated accessors do not repay their cost.
+          "-Dsun.reflect.inflationThreshold=10000",
+          "-XX:CompileCommand=quiet",
+          // The data path becomes hot in every process, and the code of the start in none.
+          "-XX:CompileCommand=CompileThresholdScaling,org.lossmeter.database.*::*,0.1",
+          "-XX:CompileCommand=CompileThresholdScaling,org.lossmeter.common.Words::*,0.1",
+          "-XX:CompileCommand=CompileThresholdScaling,com.fasterxml.jackson.databind.*::*,10.0",
+          "-XX:CompileCommand=CompileThresholdScaling,jdk.internal.org.*::*,10.0",
+          "-XX:CompileCommand=CompileThresholdScaling,sun.util.locale.*::*,10.0",
+          "-XX:CompileCommand=CompileThresholdScaling,sun.reflect.*::*,10.0",
+          "-XX:CompileCommand=CompileThresholdScaling,java.lang.reflect.*::*,10.0");
+
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final String CLASS_PATH = System.getProperty("java.class.path");
@@ -68,16 +86,22 @@ public final class JavaCommands {
   }
 
   static List<String> buildRoleCommand(Role role, LaunchCommand.JavaMain main, JitMode jitMode) {
-    boolean allocatesLittle = role == Role.LEDGER || role == Role.FAILOVER_MANAGER;
-    return buildCommand(main, jitMode, allocatesLittle ? SMALL_HEAP_OPTIONS : DEFAULT_HEAP_OPTIONS);
+    return buildCommand(
+        main,
+        jitMode,
+        switch (role) {
+          case LEDGER, FAILOVER_MANAGER -> SMALL_HEAP_OPTIONS;
+          case DATABASE -> DATABASE_OPTIONS;
+          case CONTROLLER, WORKER -> DEFAULT_HEAP_OPTIONS;
+        });
   }
 
   private static List<String> buildCommand(
-      LaunchCommand.JavaMain main, JitMode jitMode, List<String> heapOptions) {
+      LaunchCommand.JavaMain main, JitMode jitMode, List<String> roleOptions) {
     List<String> command = new ArrayList<>(List.of(JAVA));
     command.addAll(ClassArchive.getJvmOptions());
     command.addAll(COMMON_OPTIONS);
-    command.addAll(heapOptions);
+    command.addAll(roleOptions);
     command.addAll(jitMode.getJvmOptions());
     command.addAll(
         List.of(
