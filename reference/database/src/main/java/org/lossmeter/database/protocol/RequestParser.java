@@ -39,8 +39,9 @@ public final class RequestParser {
   private int contentOffset;
 
   /**
-   * @param sharedRequest the buffer of every new request. It stays in the CPU's cache if all parsers
-   *     of a thread share it, and each must then call {@link #retainInput} before another parses.
+   * @param sharedRequest the buffer of every new request. It stays in the CPU's cache if all
+   *     parsers of a thread share it, and each must then call {@link #retainInput} before another
+   *     parses.
    */
   public RequestParser(ByteSlices sharedRequest) {
     this.sharedRequest = sharedRequest;

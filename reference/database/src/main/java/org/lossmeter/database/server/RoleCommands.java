@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.lossmeter.common.Endpoint;
-import org.lossmeter.common.Json;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.protocol.Command;
 import org.lossmeter.database.replication.DatabaseNode;
