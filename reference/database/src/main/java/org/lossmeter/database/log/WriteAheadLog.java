@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lossmeter.database.format.ByteReader;
+import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.FrameReader;
 import org.lossmeter.database.format.Frames;
 import org.lossmeter.database.format.MalformedDataException;
@@ -41,6 +42,11 @@ public final class WriteAheadLog implements Closeable {
   private final FrameReader reader;
   private LogHistory history = LogHistory.EMPTY;
   private long committedOffset;
+
+  /** The frames of the last append, which each replica's session and the state read next. */
+  private final ByteWriter lastFrames = new ByteWriter();
+
+  private long lastFramesOffset = -1;
 
   /** Creates a log that is never purged. */
   public WriteAheadLog(Storage storage, int partBytes) throws IOException {
@@ -176,14 +182,20 @@ public final class WriteAheadLog implements Closeable {
   public void appendBatches(ByteReader frames) throws IOException {
     LogHistory extended = extendHistory(frames.duplicate());
     file.append(frames.asByteBuffer());
+    lastFramesOffset = getEnd().offset();
+    lastFrames.clear();
+    lastFrames.writeBytes(frames.getArray(), frames.getOffset(), frames.getRemaining());
     history = extended;
   }
 
   /**
-   * Returns one or more frames between two batch boundaries, valid until the next read. Fails if
+   * Returns one or more frames between two batch boundaries, valid until the next read or append. Fails if
    * one is corrupt, because a replica would request it again indefinitely.
    */
   public ByteReader readBatches(long startOffset, long endOffset) throws IOException {
+    if (startOffset == lastFramesOffset && endOffset - startOffset == lastFrames.getLength()) {
+      return lastFrames.asReader();
+    }
     return reader.readVerifiedChunk(FILE_NAME, startOffset, endOffset);
   }
 

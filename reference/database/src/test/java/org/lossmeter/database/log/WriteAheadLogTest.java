@@ -91,6 +91,22 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void shouldReadTheBatchThatReplacedATruncatedOne() throws IOException {
+    WriteAheadLog log = openLog();
+    LogPosition start = TestLogs.appendBatch(log, 1, List.of("a=1"));
+    LogPosition truncatedEnd = TestLogs.appendBatch(log, 2, List.of("a=2"));
+    log.truncate(start);
+    LogPosition end = TestLogs.appendBatch(log, 3, List.of("a=3"));
+    List<String> records = new ArrayList<>();
+
+    LogBatch.readFrom(log.readBatches(start.offset(), end.offset()))
+        .readRecords(TestLogs.createSink(records));
+
+    assertThat(end.offset()).isEqualTo(truncatedEnd.offset());
+    assertThat(records).containsExactly("a=3");
+  }
+
+  @Test
   void shouldRefuseABatchThatDoesNotContinueTheLog() throws IOException {
     WriteAheadLog log = openLog();
     LogPosition end = TestLogs.appendBatch(log, 2, List.of("a=1"));
