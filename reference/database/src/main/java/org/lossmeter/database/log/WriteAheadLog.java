@@ -189,8 +189,8 @@ public final class WriteAheadLog implements Closeable {
   }
 
   /**
-   * Returns one or more frames between two batch boundaries, valid until the next read or append. Fails if
-   * one is corrupt, because a replica would request it again indefinitely.
+   * Returns one or more frames between two batch boundaries, valid until the next read or append.
+   * Fails if one is corrupt, because a replica would request it again indefinitely.
    */
   public ByteReader readBatches(long startOffset, long endOffset) throws IOException {
     if (startOffset == lastFramesOffset && endOffset - startOffset == lastFrames.getLength()) {

@@ -1,5 +1,7 @@
 package org.lossmeter.database.runtime;
 
+import java.io.IOException;
+
 /** The clock and the threads of one node. */
 public interface Scheduler {
   /** Returns monotonic time in nanoseconds. */
@@ -13,7 +15,7 @@ public interface Scheduler {
    * run in this call. Returns whether a client relies on another call, or on {@link
    * #releaseWriters}.
    */
-  default boolean pollWriters() {
+  default boolean pollWriters() throws IOException {
     return false;
   }
 

@@ -34,6 +34,7 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
       EventLoops.createPacedGroup("database", () -> inputCanWait.getAsBoolean());
   private final EventLoop eventLoop = group.next();
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
+  private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
   private final ArrayDeque<ClientConnection> connectionsToResume = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> writers = new ArrayDeque<>();
   private final boolean groupCommitEnabled;
@@ -74,7 +75,7 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public boolean pollWriters() {
+  public boolean pollWriters() throws IOException {
     for (int remainingCount = writers.size(); remainingCount > 0; remainingCount--) {
       ClientConnection connection = writers.remove();
       if (connection.pollWrites()) {
@@ -96,7 +97,9 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
     ExecutorService executor =
         Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
     executors.add(executor);
-    return new ThreadWorker(executor, this);
+    ThreadWorker worker = new ThreadWorker(executor, this);
+    workers.add(worker);
+    return worker;
   }
 
   /** Runs {@code call} on the event loop and waits for its result. */
@@ -164,12 +167,16 @@ public final class ServerLoop implements Scheduler, AutoCloseable {
 
   /**
    * On a saturated core, one pass over hundreds of ready sockets takes seconds, and a probe that
-   * waited for its turn would report a working node as unreachable. A nested task does not poll,
-   * because a command must not run in the middle of another.
+   * waited for its turn would report a working node as unreachable. An fsync whose completion
+   * waited would be reported as stalled. A nested task does not poll, because a command must not
+   * run in the middle of another.
    */
-  private void pollProbesIfDue() {
+  private void pollProbesIfDue() throws IOException {
     if (taskDepth == 1 && System.nanoTime() - lastProbePollNanos >= PROBE_POLL_INTERVAL_NANOS) {
       lastProbePollNanos = System.nanoTime();
+      for (ThreadWorker worker : workers) {
+        worker.completeFinishedJob();
+      }
       for (ClientConnection connection : probeConnections) {
         connection.pollSocket();
       }

@@ -55,6 +55,13 @@ final class ThreadWorker implements BackgroundWorker {
     }
   }
 
+  /** Runs the completion of a finished task ahead of the event loop's queue. */
+  void completeFinishedJob() throws IOException {
+    if (currentJob != null && currentJob.result().isDone()) {
+      completeJob(currentJob);
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void completeJob(Job job) throws IOException {
     if (job == currentJob) {
