@@ -2,6 +2,8 @@ package org.lossmeter.adapters.redis;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Arrays;
+import org.lossmeter.recording.RowBatch;
 import org.lossmeter.recording.RowSink;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol;
@@ -15,10 +17,18 @@ import redis.clients.jedis.util.RedisOutputStream;
 final class ListStream {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int TERMINATOR_BYTES = 2;
+  private static final int MAX_BATCH_ROWS = 512;
+
+  /** Holds the last terminator, and lets a sink read whole words at the end of an array. */
+  private static final int PADDING_BYTES = Long.BYTES;
+
+  /** All rows of a batch have the same key. */
+  private static final int[] KEY_INDEXES = new int[MAX_BATCH_ROWS];
 
   private final RedisInputStream input;
   private final RedisOutputStream output;
-  private byte[] value = new byte[0];
+  private final int[] valueOffsets = new int[MAX_BATCH_ROWS + 1];
+  private byte[] values = new byte[0];
 
   ListStream(Socket socket) throws IOException {
     input = new RedisInputStream(socket.getInputStream(), BUFFER_BYTES);
@@ -41,14 +51,28 @@ final class ListStream {
   /** Passes the values of the next reply to {@code sink}, and returns their number. */
   int readRange(byte[] rowKey, RowSink sink) throws IOException {
     int count = readLength(Protocol.ASTERISK_BYTE);
-    for (int index = 0; index < count; index++) {
+    byte[] keys = Arrays.copyOf(rowKey, rowKey.length + PADDING_BYTES);
+    int[] keyOffsets = {0, rowKey.length};
+    for (int remaining = count; remaining > 0; ) {
+      int rowCount = readValues(Math.min(remaining, MAX_BATCH_ROWS));
+      sink.acceptRows(new RowBatch(keys, keyOffsets, KEY_INDEXES, values, valueOffsets, rowCount));
+      remaining -= rowCount;
+    }
+    return count;
+  }
+
+  /** Reads at least one value into {@link #values}, and returns their number. */
+  private int readValues(int maxCount) throws IOException {
+    int count = 0;
+    for (int end = 0; count < maxCount && end < BUFFER_BYTES; ) {
       int length = readLength(Protocol.DOLLAR_BYTE);
-      if (value.length < length + TERMINATOR_BYTES) {
-        value = new byte[length + TERMINATOR_BYTES];
+      if (values.length - end - PADDING_BYTES < length) {
+        values = Arrays.copyOf(values, Math.max(2 * values.length, end + length + PADDING_BYTES));
       }
-      // The stream throws at its end.
-      input.readNBytes(value, 0, length + TERMINATOR_BYTES);
-      sink.acceptRow(rowKey, 0, rowKey.length, value, 0, length);
+      // The stream throws at its end. The next value overwrites the terminator.
+      input.readNBytes(values, end, length + TERMINATOR_BYTES);
+      end += length;
+      valueOffsets[++count] = end;
     }
     return count;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
@@ -24,27 +25,38 @@ final class RedisRowReader implements RowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int THREAD_COUNT = 4;
 
-  /** The most that the pages of one round trip can hold. */
-  private static final int BATCH_BYTES = 2 << 20;
+  /**
+   * A server writes at most 64 KiB to a connection in each pass of its event loop, and under load a
+   * pass includes an fsync. An existing cluster gets one connection per thread.
+   */
+  private static final int CONNECTIONS_PER_THREAD = 8;
+
+  /** The most that the outstanding pages of one thread can hold. */
+  private static final int THREAD_BYTES = 2 << 20;
 
   /** Most lists are short, so a small first page lets one round trip read many of them. */
   private static final int FIRST_PAGE_BYTES = 1 << 10;
 
-  private static final int PAGE_GROWTH_FACTOR = 4;
-
   /** The size of the replies that a server holds at once for a read. */
-  static final int MAX_BUFFERED_BYTES = THREAD_COUNT * BATCH_BYTES;
+  static final int MAX_BUFFERED_BYTES = THREAD_COUNT * THREAD_BYTES;
 
   private final RedisConnector connector;
+  private final int connectionCount;
   private final int batchRowCount;
   private final int firstPageRowCount;
 
-  private record Page(String key, long firstIndex, int rowCount) {}
+  /** {@code last} is true if no other page of {@code key} has a higher index yet. */
+  private record Page(String key, long firstIndex, int rowCount, boolean last) {}
+
+  /** The pages that {@code stream} has requested in one round trip. */
+  private record Batch(ListStream stream, List<Page> pages) {}
 
   RedisRowReader(AdapterContext context) {
     connector = new RedisConnector(context);
+    connectionCount =
+        context.plan().settings().database().cluster() == null ? CONNECTIONS_PER_THREAD : 1;
     int valueBytes = RedisAdapter.computeMaxValueBytes(context.plan().settings().load());
-    batchRowCount = BATCH_BYTES / valueBytes;
+    batchRowCount = Math.max(1, THREAD_BYTES / connectionCount / valueBytes);
     firstPageRowCount = Math.max(1, FIRST_PAGE_BYTES / valueBytes);
   }
 
@@ -67,20 +79,27 @@ final class RedisRowReader implements RowReader {
     Deque<Page> pages = new ConcurrentLinkedDeque<>();
     connector
         .runQuery(node, TIMEOUT, connector::scanKeys)
-        .forEach(key -> pages.add(new Page(key, 0, firstPageRowCount)));
+        .forEach(key -> pages.add(new Page(key, 0, firstPageRowCount, /* last= */ true)));
     ParallelReads.readPartitions(
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,
-        sink ->
-            connector.runOnSocket(
-                node,
-                TIMEOUT,
-                socket -> {
-                  ListStream stream = new ListStream(socket);
-                  while (!pages.isEmpty()) {
-                    readPages(stream, pages, sink);
-                  }
-                }));
+        sink -> connectAndRead(node, new ArrayDeque<>(), pages, sink));
+  }
+
+  /** Adds connections to {@code streams} until it has all of them, and then reads. */
+  private void connectAndRead(
+      String node, Deque<ListStream> streams, Deque<Page> pages, RowSink sink) throws IOException {
+    if (streams.size() == connectionCount) {
+      readPages(streams, pages, sink);
+    } else if (!pages.isEmpty()) {
+      connector.runOnSocket(
+          node,
+          TIMEOUT,
+          socket -> {
+            streams.add(new ListStream(socket));
+            connectAndRead(node, streams, pages, sink);
+          });
+    }
   }
 
   @Override
@@ -93,20 +112,47 @@ final class RedisRowReader implements RowReader {
     // Each read closes its own connections.
   }
 
-  /** Reads some of {@code pages} in one round trip, and queues the successor of each full page. */
-  private void readPages(ListStream stream, Deque<Page> pages, RowSink sink) throws IOException {
+  /** Returns once {@code pages} is empty, and this thread has read all pages that it took. */
+  private void readPages(Deque<ListStream> idleStreams, Deque<Page> pages, RowSink sink)
+      throws IOException {
+    Deque<Batch> requested = new ArrayDeque<>();
+    while (!pages.isEmpty() || !requested.isEmpty()) {
+      if (!pages.isEmpty() && !idleStreams.isEmpty()) {
+        requested.add(requestBatch(idleStreams.remove(), pages));
+      } else if (!requested.isEmpty()) {
+        Batch batch = requested.remove();
+        readBatch(batch, pages, sink);
+        idleStreams.add(batch.stream());
+      }
+    }
+  }
+
+  private Batch requestBatch(ListStream stream, Deque<Page> pages) throws IOException {
     List<Page> batch = pollBatch(pages);
     batch.forEach(page -> stream.requestRange(page.key(), page.firstIndex(), page.rowCount()));
     stream.flushRequests();
+    return new Batch(stream, batch);
+  }
+
+  private void readBatch(Batch batch, Deque<Page> pages, RowSink sink) throws IOException {
     int prefixLength = connector.getKeyPrefix().length();
-    for (Page page : batch) {
+    for (Page page : batch.pages()) {
       byte[] rowKey = page.key().substring(prefixLength).getBytes(UTF_8);
-      if (stream.readRange(rowKey, sink) == page.rowCount()) {
-        int rowCount =
-            Math.min(page.rowCount() * PAGE_GROWTH_FACTOR, batchRowCount / PAGE_GROWTH_FACTOR);
-        // A long list takes many round trips, so it goes first.
-        pages.addFirst(new Page(page.key(), page.firstIndex() + page.rowCount(), rowCount));
+      if (batch.stream().readRange(rowKey, sink) == page.rowCount() && page.last()) {
+        queueSuccessors(page, pages);
       }
+    }
+  }
+
+  /**
+   * Doubles the requested part of a list, so that all connections share a long one. The last page
+   * goes first, because its reply queues the next ones.
+   */
+  private void queueSuccessors(Page page, Deque<Page> pages) {
+    long start = page.firstIndex() + page.rowCount();
+    for (long end = 2 * start; end > start; end -= batchRowCount) {
+      int rowCount = (int) Math.min(batchRowCount, end - start);
+      pages.add(new Page(page.key(), end - rowCount, rowCount, end == 2 * start));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
@@ -8,15 +9,21 @@ import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.RoundsCheck;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.recording.RowCollector;
+import org.lossmeter.recording.RowScan;
 
 @Tag("extended")
 class RedisRoundsTest {
@@ -44,6 +51,36 @@ class RedisRoundsTest {
         .ignoreException(IOException.class)
         .untilAsserted(
             () -> assertThat(cluster.getObserver().getStatus(NODE_2).upstream()).isEqualTo(NODE_1));
+  }
+
+  /** The lengths are around the ends of pages, and the last list spans many connections. */
+  @Test
+  void readsEachValueOfListsOfAnyLengthOnce(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "valkey");
+    String attemptId = cluster.getContext().plan().attemptId();
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    IdentitySet expected = new IdentitySet();
+    for (int length : List.of(1, 41, 42, 43, 84, 85, 513, 21_504, 100_000)) {
+      byte[] key = ("a:" + length).getBytes(UTF_8);
+      byte[][] values = new byte[length][ProbeCodec.HEADER_BYTES + 8];
+      for (int index = 0; index < length; index++) {
+        new ProbeCodec(attemptId)
+            .encodeHeader(
+                length, index + 1, key, 0, key.length, values[index], 0, values[index].length);
+      }
+      byte[] listKey = (connector.getKeyPrefix() + "a:" + length).getBytes(UTF_8);
+      connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.rpush(listKey, values));
+      expected.add(length, 1, length);
+    }
+    RowCollector rows = new RowCollector(attemptId);
+
+    try (RowReader reader = cluster.createRowReader()) {
+      reader.readState(NODE_1, rows::createSink);
+    }
+
+    assertThat(rows.finish())
+        .isEqualTo(
+            new RowScan(expected, new IdentitySet(), List.of(), 0, expected.getCardinality()));
   }
 
   @ParameterizedTest
