@@ -1,7 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -21,6 +20,8 @@ import org.lossmeter.common.Polling;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.ProcessPlan;
+import org.mariadb.jdbc.Configuration;
+import org.mariadb.jdbc.NonRegisteringDriver;
 
 /**
  * Connects through MariaDB Connector/J. With one host and no HA mode, it never replays a statement.
@@ -69,6 +70,11 @@ final class MysqlConnector implements SqlConnector {
   private final Function<String, Endpoint> endpoints;
   private final DatabaseLogin login;
   private final @Nullable ClientTls tls;
+
+  /** The driver parses its options by reflection, which costs more than the login. */
+  private final Map<Target, Configuration> configurations = new ConcurrentHashMap<>();
+
+  private record Target(Endpoint address, Duration timeout) {}
 
   /** {@code defaultUser} applies unless an attached cluster names its own user. */
   private MysqlConnector(
@@ -186,7 +192,21 @@ final class MysqlConnector implements SqlConnector {
 
   private Connection connectDriver(String node, Endpoint address, Duration timeout)
       throws SQLException {
+    if (tls != null) {
+      ProvidedTlsFactory.setThreadTarget(tls, node);
+    }
+    Target target = new Target(address, timeout);
+    Configuration configuration = configurations.get(target);
+    if (configuration == null) {
+      configuration = parseConfiguration(address, timeout);
+      configurations.put(target, configuration);
+    }
+    return NonRegisteringDriver.connect(configuration);
+  }
+
+  private Configuration parseConfiguration(Endpoint address, Duration timeout) throws SQLException {
     Properties options = new Properties();
+    options.setProperty("cacheCodecs", "true");
     options.setProperty("user", login.user());
     options.setProperty("password", login.password());
     options.setProperty("allowPublicKeyRetrieval", "true");
@@ -199,11 +219,10 @@ final class MysqlConnector implements SqlConnector {
     options.setProperty("socketTimeout", Long.toString(timeout.toMillis()));
     if (tls != null) {
       // The plug-in's sockets verify the certificate and the host name, so the driver need not.
-      ProvidedTlsFactory.setThreadTarget(tls, node);
       options.setProperty("tlsSocketType", ProvidedTlsPlugin.TYPE);
       options.setProperty("sslMode", "trust");
     }
-    return DriverManager.getConnection(
+    return Configuration.parse(
         "jdbc:mariadb://"
             + address
             + "/"

@@ -16,6 +16,7 @@ final class LimitRefusalTracker {
   private final Predicate<SQLException> limitError;
   private final LongSupplier clockNanos;
   private boolean primary;
+  private boolean replica;
 
   /** The time of the first refusal since the node last reported its role. */
   private @Nullable Long firstRefusalNanos;
@@ -25,9 +26,15 @@ final class LimitRefusalTracker {
     this.clockNanos = clockNanos;
   }
 
+  /** Returns whether the node's last reported role was not the primary's. */
+  synchronized boolean isReplica() {
+    return replica;
+  }
+
   /** Throws if the node was demoted while it refused connections. */
   synchronized void recordRole(boolean isPrimary) throws ConnectionLimitException {
     primary = isPrimary;
+    replica = !isPrimary;
     if (isPrimary) {
       firstRefusalNanos = null;
     }

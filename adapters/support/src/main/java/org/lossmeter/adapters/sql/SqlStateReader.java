@@ -91,7 +91,7 @@ public final class SqlStateReader {
   }
 
   static void runQueries(
-      SqlConnector connector, String node, List<String> queries, RowConsumer consumer)
+      SqlConnector connector, String node, Iterable<String> queries, RowConsumer consumer)
       throws IOException {
     runQueries(
         connector, node, Connection.TRANSACTION_READ_COMMITTED, FETCH_ROW_COUNT, queries, consumer);
@@ -118,7 +118,7 @@ public final class SqlStateReader {
       String node,
       int isolationLevel,
       int fetchRowCount,
-      List<String> queries,
+      Iterable<String> queries,
       RowConsumer consumer)
       throws IOException {
     try (Connection connection = openReadConnection(connector, node, isolationLevel);

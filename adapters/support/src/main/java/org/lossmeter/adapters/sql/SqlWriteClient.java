@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.AdmissionProbe;
@@ -71,11 +73,20 @@ public final class SqlWriteClient implements WriteClient {
   @Override
   public CompletableFuture<WriteConnection> connect(
       String node, EventLoop loop, WriteListener listener) {
+    LimitRefusalTracker refusals =
+        refusalsByNode.computeIfAbsent(node, unused -> createRefusalTracker());
+    // A cancel's connection comes from the same source.
+    AtomicBoolean awaitsPromotion = new AtomicBoolean(refusals.isReplica() && isStartedNode(node));
     SqlWriteConnection connection =
         new SqlWriteConnection(
             dialect,
             workload,
-            () -> connector.openConnection(node, CONNECT_TIMEOUT),
+            () -> {
+              Connection opened = connector.openConnection(node, CONNECT_TIMEOUT);
+              return awaitsPromotion.getAndSet(false)
+                  ? PromotionWait.awaitPromotion(opened, dialect::isPrimary)
+                  : opened;
+            },
             () -> createSocket(new Link(node)),
             this::startThread,
             loop,
@@ -100,7 +111,7 @@ public final class SqlWriteClient implements WriteClient {
               },
               this::resolveIdentity,
               ackGaps,
-              refusalsByNode.computeIfAbsent(node, unused -> createRefusalTracker()),
+              refusals,
               dialer.getPlan().settings(),
               connected);
           openConnections.remove(connection);
@@ -122,6 +133,13 @@ public final class SqlWriteClient implements WriteClient {
   @Override
   public void endSetup() {
     setupEnded = true;
+  }
+
+  /** A router may send the next connection elsewhere, and an existing cluster has few to spare. */
+  private boolean isStartedNode(String peer) {
+    AttemptPlan plan = dialer.getPlan();
+    return plan.settings().database().cluster() == null
+        && plan.getProcess(peer).role() == Role.DATABASE;
   }
 
   /** Set-up's own sessions may reach a limit, and a reported refusal would end the trial. */
