@@ -4,6 +4,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -56,8 +57,14 @@ final class FallbackMonitor implements AutoCloseable {
           node,
           POLL_TIMEOUT,
           session -> {
+            // The status is expensive, and after a few rounds every node is polled.
+            if (!NodeControl.isWritable(session)) {
+              return;
+            }
             boolean active = SemiSyncStatus.queryStatus(session).active();
-            if (NodeControl.isWritable(session) && activeByNode.replace(node, !active, active)) {
+            if (!Objects.equals(activeByNode.get(node), active)
+                && NodeControl.isWritable(session)) {
+              activeByNode.put(node, active);
               context.recordEvent(
                   active ? EventKinds.SEMI_SYNC_RESUMED : EventKinds.FALLBACK_TO_ASYNC,
                   node,

@@ -151,13 +151,17 @@ record NodeSession(String node, SqlSession session, Flavor flavor) {
     return NodeControl.queryControl(session).applyStalled();
   }
 
-  /** The server has no fsync position, so inserts that wait for no replica count as unsynced. */
+  /**
+   * The server has no fsync position, so inserts count as unsynced unless a statement waits for a
+   * replica. The process list shows that too, and SHOW GLOBAL STATUS costs as much as a commit.
+   */
   private long countPendingCommits() throws SQLException {
-    if (SemiSyncStatus.queryStatus(session).waitingSessionCount() > 0) {
-      return 0;
-    }
     long insertCount = 0;
     for (SqlRow row : session.queryRows("SHOW PROCESSLIST")) {
+      // MariaDB's idle ack receiver has the same state, but no statement.
+      if (!row.getText("Info").isEmpty() && row.getText("State").contains("semi-sync ACK")) {
+        return 0;
+      }
       if (row.getText("Info").startsWith("INSERT")) {
         insertCount++;
       }

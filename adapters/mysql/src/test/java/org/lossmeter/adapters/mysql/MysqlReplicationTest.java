@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.LogCoverage;
+import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapters.testkit.RecordingListener;
@@ -47,6 +48,7 @@ class MysqlReplicationTest {
     checkPromotionWaitsForAStalledApplier();
     assertThat(cluster.getAdmin().describeServer(NODE_2)).isEqualTo(asReplica);
     checkPromotionDiscardsBacklog();
+    checkBlockedInsertIsUnsynced();
     if (type.equals("mysql")) {
       checkReadWaitsForASlowReplica();
     }
@@ -100,6 +102,27 @@ class MysqlReplicationTest {
     assertThat(cluster.readValues(NODE_1)).as("a repoint keeps a stall").doesNotContain("later");
     cluster.getAdmin().setApplyStalled(NODE_1, false);
     await().atMost(TIMEOUT).until(() -> cluster.readValues(NODE_1).contains("later"));
+  }
+
+  private void checkBlockedInsertIsUnsynced() throws IOException {
+    RecordingListener blockedWrite =
+        MysqlStatements.runQuery(
+            cluster,
+            NODE_3,
+            session -> {
+              session.executeStatement(
+                  "LOCK TABLES " + MysqlStatements.getTableName(cluster) + " READ");
+              RecordingListener listener = cluster.sendWrite(NODE_3, "blocked");
+              await().atMost(TIMEOUT).until(() -> countUnsyncedCommits(NODE_3) == 1);
+              session.executeStatement("UNLOCK TABLES");
+              return listener;
+            });
+    assertThat(awaitReply(blockedWrite)).isEqualTo("ACKNOWLEDGED");
+  }
+
+  private long countUnsyncedCommits(String node) throws IOException {
+    NodeStatus status = cluster.getAdmin().getStatus(node);
+    return status.received().offset() - status.synced().offset();
   }
 
   /** The commit waits for a third replica until the count is lowered. */
@@ -173,6 +196,7 @@ class MysqlReplicationTest {
     assertThatThrownBy(() -> admin.confirmReplication(NODE_3))
         .hasMessageContaining("not replicating");
     RecordingListener waitingWrite = startWaitingCommit(NODE_3, "unreplicated");
+    await().atMost(TIMEOUT).until(() -> countUnsyncedCommits(NODE_3) == 0);
     admin.promote(NODE_1, 4, List.of(NODE_2), true);
     admin.repoint(NODE_2, 4, NODE_1);
 
