@@ -16,5 +16,11 @@
       <groupId>org.lossmeter</groupId>
       <artifactId>lossmeter-common</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.lossmeter</groupId>
+      <artifactId>lossmeter-common</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

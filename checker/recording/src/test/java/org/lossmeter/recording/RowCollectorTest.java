@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.KnownIssue;
 
 class RowCollectorTest {
   private static final String ATTEMPT_ID = "00000000000000a1";
@@ -33,6 +34,21 @@ class RowCollectorTest {
 
     assertThat(encodeProbe(ATTEMPT_ID, 7, 9))
         .isEqualTo(ByteBuffer.allocate(24).put(identity).putInt((int) crc.getValue()).array());
+  }
+
+  @Test
+  void acceptsAChangedPayloadWithAnEqualChecksum() {
+    byte[] value = encodeProbe(ATTEMPT_ID, 7, 9);
+    byte[] generatorPolynomial = HexFormat.of().parseHex("f176ec0501");
+    System.arraycopy(generatorPolynomial, 0, value, ProbeCodec.HEADER_BYTES, 5);
+
+    sendRow(sink, KEY, value);
+
+    RowScan scan = collector.finish();
+    KnownIssue.expectStatedLimit(
+        "checksum-collision",
+        "expected: 1L but was: 0L",
+        () -> assertThat(scan.corruptRowCount()).isEqualTo(1));
   }
 
   @Test

@@ -138,7 +138,9 @@ record MysqlRowReader(AdapterContext context, Flavor flavor) implements RowReade
         createConnector(),
         context.plan().attemptId(),
         ProbeTable.VALUE_COLUMN,
-        "CRC32(CONCAT(%s, %s))".formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN),
+        // The outer CRC reads decimal digits. CRC32 alone is linear, so equal changes of two rows
+        // would often cancel out in the sum.
+        "CRC32(CRC32(CONCAT(%s, %s)))".formatted(ProbeTable.KEY_COLUMN, ProbeTable.VALUE_COLUMN),
         new MysqlDialect(flavor, context.plan()).getBinaryLiteralPrefix());
   }
 

@@ -7,9 +7,12 @@ import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,7 @@ import org.lossmeter.adapter.SkippedRows;
 import org.lossmeter.adapters.sql.ProbeTable;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.recording.RowCollector;
 import org.lossmeter.recording.RowSink;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -75,6 +79,43 @@ class OlderRowCountTest {
 
       assertThat(reader.countOlderRows(NODE_1, cursor)).isEmpty();
     }
+  }
+
+  /** CRC32 is linear, so the same change of two rows often leaves the sum of their CRCs equal. */
+  @Test
+  void equalChangesOfTwoRowsMakeTheCountUnknown() throws IOException {
+    String attemptId = cluster.getContext().plan().attemptId();
+    Map<Long, Long> sequencesByCrcChange = new HashMap<>();
+    long sequence = 0;
+    Long pairedSequence = null;
+    while (pairedSequence == null) {
+      byte[] value = new byte[ProbeCodec.HEADER_BYTES];
+      new ProbeCodec(attemptId)
+          .encodeHeader(1, ++sequence, new byte[] {'k'}, 0, 1, value, 0, value.length);
+      long crcChange = computeCrc('x', value) - computeCrc('k', value);
+      pairedSequence = sequencesByCrcChange.get(-crcChange);
+      sequencesByCrcChange.put(crcChange, sequence);
+    }
+    insertProbe(pairedSequence);
+    insertProbe(sequence);
+    try (RowReader reader = cluster.createRowReader()) {
+      String cursor = reader.takeCursor(NODE_1, RowReader.NO_CURSOR);
+      assertThat(reader.countOlderRows(NODE_1, cursor)).hasValue(1);
+
+      MysqlStatements.executeStatements(
+          cluster,
+          NODE_1,
+          "UPDATE %s SET %s = 'x'".formatted(getTableName(), ProbeTable.KEY_COLUMN));
+
+      assertThat(reader.countOlderRows(NODE_1, cursor)).isEmpty();
+    }
+  }
+
+  private static long computeCrc(char key, byte[] value) {
+    CRC32 crc = new CRC32();
+    crc.update(key);
+    crc.update(value);
+    return crc.getValue();
   }
 
   /** Row 1 is older, and row 3 was read for the next cursor. Rows 4 and 6 arrive after that. */

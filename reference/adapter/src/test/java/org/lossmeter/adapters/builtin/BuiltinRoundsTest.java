@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.Position;
 import org.lossmeter.adapter.RowReader;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.database.format.ByteReader;
 import org.lossmeter.database.format.ByteWriter;
 import org.lossmeter.database.format.Frames;
@@ -116,8 +118,13 @@ class BuiltinRoundsTest {
     cluster.cutPower(NODE_2);
     cluster.startNode(NODE_2);
 
-    assertThat(reader.countOlderRows(NODE_2, cursor)).hasValue(16);
+    OptionalLong count = reader.countOlderRows(NODE_2, cursor);
+
+    assertThat(count).hasValue(16);
     assertThat(reader.countOlderRows(NODE_3, cursor)).isEmpty();
+    // A device that corrupts a block leaves the same: an equal version, and another checksum.
+    KnownIssue.expectStatedLimit(
+        "silent-disk-corruption", "empty", () -> assertThat(count).isEmpty());
   }
 
   @Test
