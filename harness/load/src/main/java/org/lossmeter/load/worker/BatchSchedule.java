@@ -3,7 +3,7 @@ package org.lossmeter.load.worker;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** Decides at which ticks a worker ends a ledger batch; see journal/harness-overhead.md. */
+/** Decides at which ticks a worker ends a ledger batch; see journal/ack-to-commit.md. */
 final class BatchSchedule {
   /** Reservations must be extended without acks too. This is a quarter of the shortest one. */
   private static final long MAX_MICROS_WITHOUT_OUTCOMES = 50_000;
@@ -15,6 +15,7 @@ final class BatchSchedule {
   private long batchStartMicros;
   private long batchStartOutcomeCount;
   private long previousOutcomeCount;
+  private long previousTickMicros;
 
   /**
    * No outcome waits longer than {@code batchInterval} for the end of its batch.
@@ -31,7 +32,9 @@ final class BatchSchedule {
     boolean burstEnded = false;
     if (followsBursts && outcomeCount > batchStartOutcomeCount) {
       if (previousOutcomeCount == batchStartOutcomeCount) {
-        deadlineMicros = Math.min(deadlineMicros, nowMicros + intervalMicros);
+        // A worker that is short of CPU finds acks at every tick, so it sees no end of the burst.
+        // The first ack may have been in its socket since the previous tick.
+        deadlineMicros = Math.min(deadlineMicros, previousTickMicros + intervalMicros / 2);
       }
       // The minimum length bounds the batch rate if acks arrive with irregular gaps.
       burstEnded =
@@ -39,6 +42,7 @@ final class BatchSchedule {
               && nowMicros - batchStartMicros >= intervalMicros / 2;
     }
     previousOutcomeCount = outcomeCount;
+    previousTickMicros = nowMicros;
     if (!burstEnded && nowMicros < deadlineMicros) {
       return false;
     }

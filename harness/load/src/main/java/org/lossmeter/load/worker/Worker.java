@@ -333,6 +333,10 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     if (sendFailure != null) {
       throw sendFailure;
     }
+    // A late tick has many writes to send, and the outcomes must not wait for them.
+    if (batches.handleTick(nowMicros, recorder.getResolvedCount())) {
+      endBatch();
+    }
     sendDueWrites(nowMicros);
     timeoutClock.recordTick(nowMicros);
     if (application != null) {
@@ -344,14 +348,15 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
       acks.stopIdleRuns(nowMicros);
       lastMaintenanceMicros = nowMicros;
     }
-    if (batches.handleTick(nowMicros, recorder.getResolvedCount())) {
-      if (state == WorkerStatus.State.RUNNING
-          && windows.followSchedule(generator.getSchedule(), elapsedMicros)) {
-        journal.setWindowSizes(windows.computeSizes(clientCount));
-      }
-      journal.flushEntries();
-      advanceState();
+  }
+
+  private void endBatch() {
+    if (state == WorkerStatus.State.RUNNING
+        && windows.followSchedule(generator.getSchedule(), elapsedMicros)) {
+      journal.setWindowSizes(windows.computeSizes(clientCount));
     }
+    journal.flushEntries();
+    advanceState();
   }
 
   /** RPC calls run this too, so that their counters include every slot that is due. */

@@ -28,6 +28,16 @@ class BatchScheduleTest {
   }
 
   @Test
+  void endsABatchAtOnceIfALateTickFindsOutcomes() {
+    BatchSchedule schedule =
+        new BatchSchedule(Duration.ofMillis(BATCH_INTERVAL_MILLIS), Duration.ofMillis(20));
+    schedule.handleTick(0, 0);
+
+    assertThat(schedule.handleTick(10_000, 0)).isFalse();
+    assertThat(schedule.handleTick(18_000, 1_200)).isTrue();
+  }
+
+  @Test
   void extendsReservationsWithoutOutcomes() {
     assertThat(listBatchEnds(20, 120, millis -> false)).containsExactly(0, 50, 100);
   }
@@ -48,7 +58,7 @@ class BatchScheduleTest {
         .allSatisfy(
             millis ->
                 assertThat(ends.ceiling(millis))
-                    .isLessThanOrEqualTo(millis + BATCH_INTERVAL_MILLIS));
+                    .isLessThanOrEqualTo(millis + BATCH_INTERVAL_MILLIS / 2));
     assertThat(ends.headSet(ends.last()))
         .allSatisfy(
             millis ->

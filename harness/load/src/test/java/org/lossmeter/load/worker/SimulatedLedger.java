@@ -8,6 +8,7 @@ import org.lossmeter.ledger.LedgerWriter;
 final class SimulatedLedger implements LedgerStream {
   final List<byte[]> entries = new ArrayList<>();
   LedgerWriter.Listener listener;
+  Runnable appendListener = () -> {};
   int committedCount;
   long maxBacklogBytes = Long.MAX_VALUE;
 
@@ -26,6 +27,7 @@ final class SimulatedLedger implements LedgerStream {
   @Override
   public void appendEntry(byte[] entry) {
     entries.add(entry);
+    appendListener.run();
   }
 
   @Override

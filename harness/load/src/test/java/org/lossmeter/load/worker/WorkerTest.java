@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,20 @@ class WorkerTest {
     SimulatedWorker simulated = createWorker(1, overrides);
     simulated.startLoad();
     return simulated;
+  }
+
+  @Test
+  void lateTickAppendsItsOutcomesBeforeItSendsTheDueWrites() throws IOException {
+    SimulatedWorker simulated = startWorker();
+    simulated.runTicks(5);
+    List<Integer> writeCountsAtAppend = new ArrayList<>();
+    simulated.ledger.appendListener =
+        () -> writeCountsAtAppend.add(simulated.database.writes.size());
+    simulated.advanceClock(100);
+    simulated.runTicks(1);
+
+    assertThat(writeCountsAtAppend).containsExactly(5);
+    assertThat(simulated.database.writes).hasSize(106);
   }
 
   @Test
