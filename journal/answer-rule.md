@@ -83,10 +83,21 @@ java -cp "$(benchmarks/detection/print-class-path)" org.lossmeter.simulation.tri
 python3 benchmarks/detection/correlation.py async.jsonl out/detection/*.jsonl
 ```
 
-The expectation was that every fault would be far below the default, because each round draws its own variation. Most are, but
-14 simulated trials of `pause` under async lost writes in 7 to 24 of their 26 rounds. That figure is the highest of twelve, so it is biased
-upwards, and its cause was not found. The default therefore stays at 0.2. All of these systems are the built-in database, and the real
-trials shared one machine. Real servers, and trials on machines that differ, are unmeasured.
+The expectation was that every fault would be far below the default, because each round draws its own variation. The exception, `pause` under async, came from the
+simulation itself, which draws one of three networks for a whole trial. All simulated rows above pool those networks. More trials of that fault, of 26 rounds each, separate them:
+
+| Latency of up to | Trials | Rounds with loss | Correlation |
+|---|--:|--:|--:|
+| 1 ms | 42 | 390 of 1,092 | 0.009 ± 0.009 |
+| 5 ms | 49 | 649 of 1,274 | −0.010 ± 0.005 |
+| 30 ms | 47 | 949 of 1,222 | 0.009 ± 0.009 |
+| All three (`--mix-networks`) | 138 | 1,988 of 3,588 | 0.120 ± 0.015 |
+
+For this table, add `-Dcorrelation.preset=pause` to the command, and run 138 trials. Its first 14 seeds alone give 0.24 ± 0.06, so the earlier figure was also the highest of twelve
+small samples. The first guess, a value that the harness draws once per trial, was wrong: on one network, the rounds are independent within the error. The default stays at 0.2.
+
+Machines that differ do correlate a trial's rounds. If only a share of the trials can lose writes at all, and the overall risk is 1%, then 23 trials of 120 rounds miss it with
+a probability of 0.01% at a share of a third, and of 4% at 13%. All of these systems are the built-in database, and the real trials shared one machine. Real servers are unmeasured.
 
 ## The proof of each fault
 

@@ -1,9 +1,10 @@
 """Prints, as Markdown, how strongly the losses of one trial's rounds are correlated.
 
-Usage: python3 benchmarks/detection/correlation.py FILE.jsonl...
+Usage: python3 benchmarks/detection/correlation.py [--mix-networks] FILE.jsonl...
 
 Each line is one trial, as measure.py or CorrelationSimulation writes it. The estimate is the intraclass correlation among
-the trials of each fault, pooled over the faults, with its standard error from a bootstrap over the trials.
+the trials of each fault, pooled over the faults, with its standard error from a bootstrap over the trials. Simulated
+trials whose networks have different latencies are different systems, unless --mix-networks pools them.
 """
 
 import itertools
@@ -46,21 +47,23 @@ def format_estimate(groups):
     return f"{estimate:.3f} ± {deviation:.3f}"
 
 
-def read_trials(files):
+def read_trials(files, mix_networks=False):
     """Returns (loss_count, round_count) of each trial with several rounds, by system and fault."""
     trials = defaultdict(lambda: defaultdict(list))
     for file in files:
         for record in map(json.loads, file.read_text().splitlines()):
             if len(record["lost"]) > 1:
                 system = " ".join([record["bug"], *record["overrides"]])
+                if "max_latency_millis" in record and not mix_networks:
+                    system += f" max_latency={record['max_latency_millis']}ms"
                 trials[system][record["fault"]].append((sum(map(bool, record["lost"])), len(record["lost"])))
     return trials
 
 
-def main(files):
+def main(files, mix_networks=False):
     print("| System | Trials | Rounds with loss | Correlation | Highest of one fault |")
     print("|---|--:|--:|--:|---|")
-    for system, trials_by_fault in read_trials(files).items():
+    for system, trials_by_fault in read_trials(files, mix_networks).items():
         trials = [trial for group in trials_by_fault.values() for trial in group]
         estimates = {fault: estimate_correlation([group]) for fault, group in trials_by_fault.items()}
         highest = max((fault for fault in estimates if estimates[fault] is not None), key=estimates.get, default=None)
@@ -75,6 +78,7 @@ def main(files):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2:
+    paths = [Path(argument) for argument in sys.argv[1:] if argument != "--mix-networks"]
+    if not paths:
         sys.exit(__doc__)
-    main([Path(argument) for argument in sys.argv[1:]])
+    main(paths, "--mix-networks" in sys.argv)

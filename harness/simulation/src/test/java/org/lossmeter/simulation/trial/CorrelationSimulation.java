@@ -5,15 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.lossmeter.common.Json;
 import org.lossmeter.result.Verdict;
+import org.lossmeter.simulation.kernel.Simulator;
 
 /**
  * Prints which rounds of simulated trials lose writes, as input for {@code
  * benchmarks/detection/correlation.py}. The arguments are a label, the trials per preset, the
- * rounds per trial, and any settings as {@code KEY=VALUE}.
+ * rounds per trial, and any settings as {@code KEY=VALUE}. {@code -Dcorrelation.preset} selects one
+ * preset.
  */
 public final class CorrelationSimulation {
+  private static final List<String> PRESETS =
+      Optional.ofNullable(System.getProperty("correlation.preset"))
+          .map(List::of)
+          .orElse(ScenarioGenerator.PRESETS);
+
   private CorrelationSimulation() {}
 
   public static void main(String[] arguments) {
@@ -21,7 +29,7 @@ public final class CorrelationSimulation {
     int roundCount = Integer.parseInt(arguments[2]);
     String[] settings = Arrays.copyOfRange(arguments, 3, arguments.length);
     for (int seed = 0; seed < trialCount; seed++) {
-      for (String preset : ScenarioGenerator.PRESETS) {
+      for (String preset : PRESETS) {
         Map<String, Object> trial =
             Map.of(
                 "bug",
@@ -30,6 +38,8 @@ public final class CorrelationSimulation {
                 settings,
                 "fault",
                 preset,
+                "max_latency_millis",
+                DatabaseModel.drawMaxLatencyMillis(new Simulator(seed)),
                 "lost",
                 listLosses(preset, seed, roundCount, settings));
         System.out.println(new String(Json.toBytes(trial), UTF_8));

@@ -34,8 +34,13 @@ enum DatabaseModel {
     return this != BUILTIN && this != GTID;
   }
 
+  /** The network's latency is drawn once for a whole trial. */
+  static int drawMaxLatencyMillis(Simulator simulator) {
+    return simulator.getRandom("network").drawElement(List.of(1, 5, 30));
+  }
+
   SimulatedCluster<?> createCluster(Simulator simulator, TrialSettings settings) {
-    int maxLatencyMillis = simulator.getRandom("network").drawElement(List.of(1, 5, 30));
+    int maxLatencyMillis = drawMaxLatencyMillis(simulator);
     SimulatedNetwork network =
         new SimulatedNetwork(simulator, random -> random.drawNanos(maxLatencyMillis));
     SimulatedCluster.Options options =
