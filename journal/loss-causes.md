@@ -81,7 +81,7 @@ suggested command:
 
 The causes, the selectors and the triggers use the timeline of the role polls, without the origins of the acks. No count or verdict depends on that, because the rules
 use the origins and the steps' recorded targets. A cause could be wrong: if an unobserved primary came between two observed ones, the later election explained the first
-primary's loss. The workers' ack events reveal such a node, and the report then names only causes on the old primary's side. A restart of an observed node that no poll saw is still missed.
+primary's loss. The workers' ack events reveal such a node, and the report then names only causes on the old primary's side. The same holds for [a restart that no poll saw](bugs/cause-misses-unpolled-restart.md).
 
 ## Writes that reappear in an async control
 

@@ -6,6 +6,7 @@ import static org.lossmeter.report.SyntheticRounds.createEvent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties;
+import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
@@ -26,6 +28,7 @@ import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.NodeRole;
 import org.lossmeter.recording.observation.Observations;
@@ -53,6 +56,7 @@ class DiagnosisTest {
   private final List<StepObservation> steps = new ArrayList<>();
   private final List<StepObservation> harnessSteps = new ArrayList<>();
   private final List<UnplannedFault> unplannedFaults = new ArrayList<>();
+  private final Map<AckOrigin, IdentitySet> acksByOrigin = new HashMap<>();
   private boolean rateMeasured;
   private @Nullable Invalidity invalidity;
 
@@ -688,6 +692,25 @@ class DiagnosisTest {
     assertThat(findMechanisms("replication.mode=" + mode)).isEqualTo(expectedMechanisms);
   }
 
+  /** The old primary restarted, acknowledged write 5 and died again between two polls. */
+  @ParameterizedTest
+  @CsvSource({"first, backlog_discarded", "second, ''"})
+  void electionExplainsNoLossOfAPrimaryWhoseRestartNoPollSaw(
+      String lastProcess, String expectedMechanisms) {
+    failOver(10_000, "first");
+    events.add(createEvent(EventKinds.BACKLOG_DISCARDED, NEW, 14_900, "records", "7"));
+    addAcks(OLD, 12_000, 12_050);
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      acksByOrigin
+          .computeIfAbsent(
+              new AckOrigin(OLD, sequence == 5 ? lastProcess : "first", "1"),
+              unused -> new IdentitySet())
+          .add(1, sequence, sequence);
+    }
+
+    assertThat(findMechanisms("replication.mode=semi-sync")).isEqualTo(expectedMechanisms);
+  }
+
   private void addStep(String action, String target, String... peers) {
     steps.add(
         ObservationFactory.createStep(
@@ -756,6 +779,7 @@ class DiagnosisTest {
             "a", "test", SettingsLoader.load(null, List.of(overrides), 2), Map.of());
     Outcomes outcomes = new Outcomes();
     outcomes.add(1, 1, 5, Outcome.ACKNOWLEDGED, OLD);
+    outcomes.assignOrigins(acksByOrigin);
     return TrialAnalyzer.analyze(
         new Recording(
             trial.withObservations(observations).withInvalidity(invalidity),

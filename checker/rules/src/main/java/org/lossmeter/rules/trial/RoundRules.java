@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
@@ -22,6 +24,15 @@ import org.lossmeter.result.Reasons;
 
 /** Finds each piece of evidence for zero loss that a round lacks. */
 public record RoundRules(Rounds rounds, int number, RoundObservation observed) {
+
+  /** Returns the nodes whose acks name a process or term that no poll saw as primary. */
+  public Set<String> listUnobservedPrimaries() {
+    return new UnobservedPrimaries(this, new PrimaryAcks(this))
+        .listCandidates().stream()
+            .filter(UnobservedPrimaries.Candidate::certain)
+            .map(UnobservedPrimaries.Candidate::node)
+            .collect(Collectors.toSet());
+  }
 
   void checkEvidence(Reasons reasons) {
     TrialFacts facts = TrialFacts.of(rounds.recording.trial(), rounds.observations, rounds.history);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,17 +22,24 @@ import org.lossmeter.rules.trial.PrimaryTimeline;
  */
 final class CauseFinder {
   private final RoundFacts round;
+  private final Set<String> unobservedPrimaries;
   private final RestartedPrimary restarts;
   private final Map<LossMechanism, LossCause> causes = new LinkedHashMap<>();
 
-  private CauseFinder(RoundFacts round) {
+  private CauseFinder(RoundFacts round, Set<String> unobservedPrimaries) {
     this.round = round;
+    this.unobservedPrimaries = unobservedPrimaries;
     this.restarts = new RestartedPrimary(round);
   }
 
-  /** Returns the most direct cause first. */
-  static List<LossCause> findCauses(RoundFacts round, TrialResult.Round result) {
-    CauseFinder finder = new CauseFinder(round);
+  /**
+   * Returns the most direct cause first.
+   *
+   * @param unobservedPrimaries the nodes whose acks reveal a promotion or restart that no poll saw
+   */
+  static List<LossCause> findCauses(
+      RoundFacts round, TrialResult.Round result, Set<String> unobservedPrimaries) {
+    CauseFinder finder = new CauseFinder(round, unobservedPrimaries);
     Optional<LossCause> replacedDisk = finder.restarts.findReplacedDisk();
     if (replacedDisk.isPresent()) {
       return finder.completeFix(List.of(replacedDisk.get()));
@@ -188,12 +196,12 @@ final class CauseFinder {
                     "Fence an unresponsive primary, for example with a watchdog, and test a newer version of the failover tool."));
   }
 
-  /** Returns whether a node that no poll saw as primary had acks before {@code successor}. */
+  /** Returns whether a primary that no poll saw may have had acks before {@code successor}. */
   private boolean hasUnobservedPrimaryBefore(RoleObservation successor) {
     List<String> observedNodes =
         round.timeline().listPromotions().stream().map(RoleObservation::node).toList();
     return round.history().listNodes().stream()
-        .filter(node -> !observedNodes.contains(node))
+        .filter(node -> !observedNodes.contains(node) || unobservedPrimaries.contains(node))
         .anyMatch(
             node ->
                 round

@@ -28,6 +28,7 @@ import org.lossmeter.result.Counts;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.result.ObservedSetup;
 import org.lossmeter.result.TrialResult;
+import org.lossmeter.rules.trial.RoundRules;
 import org.lossmeter.rules.trial.Rounds;
 
 /** Computes a trial's {@link Diagnosis}: a pure function of its recording that changes no count. */
@@ -124,6 +125,7 @@ public final class TrialDiagnosis {
   private static List<Diagnosis.Explanation> explainLosses(
       Recording recording, TrialResult result, Map<Integer, RoundFacts> rounds) {
     Set<Integer> lateRounds = findRoundsWithLateLoss(recording, result);
+    Rounds recorded = null;
     List<Diagnosis.Explanation> single = new ArrayList<>();
     for (TrialResult.Round round : result.listJudgedRounds()) {
       Counts counts = Objects.requireNonNullElse(round.counts(), Counts.ZERO);
@@ -134,7 +136,11 @@ public final class TrialDiagnosis {
         if (RecordedSettings.isCalibration(recording.trial().settings())) {
           causes.add(CALIBRATION);
         } else if (facts != null && !lateRounds.contains(round.number())) {
-          causes.addAll(CauseFinder.findCauses(facts, round));
+          recorded = recorded == null ? new Rounds(recording) : recorded;
+          RoundRules rules =
+              new RoundRules(
+                  recorded, round.number(), facts.getObservations().getRound(round.number()));
+          causes.addAll(CauseFinder.findCauses(facts, round, rules.listUnobservedPrimaries()));
         }
         single.add(new Diagnosis.Explanation(causes, List.of(round.number()), missingCount));
       }
