@@ -36,6 +36,12 @@ public record RoundTally(
         uncovered + other.uncovered);
   }
 
+  /** Adds inconclusive rounds until {@code count} rounds are unresolved. */
+  public RoundTally withUnresolvedAtLeast(int count) {
+    int addedCount = Math.max(0, count - unresolved);
+    return add(new RoundTally(planned, 0, 0, 0, 0, 0, addedCount, addedCount, 0));
+  }
+
   public int countClean() {
     return conclusive - withLoss;
   }

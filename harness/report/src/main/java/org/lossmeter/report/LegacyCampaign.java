@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Lists;
+import org.lossmeter.recording.Reason;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.AttemptSummary;
 import org.lossmeter.result.Expectation;
@@ -112,7 +113,7 @@ record LegacyCampaign(Path directory, JsonNode document) {
       AttemptSummary attempt =
           AttemptReader.readSummary(
               directory, directory.resolve(entry.required("directory").asText()));
-      attempts.add(applyStoredClasses(attempt, entry));
+      attempts.add(keepUnresolvedRounds(applyStoredClasses(attempt, entry), entry));
     }
     return new TrialSummary(
         trial.path("campaign_id").asText(document.requiredAt("/campaigns/0/campaign_id").asText()),
@@ -140,6 +141,20 @@ record LegacyCampaign(Path directory, JsonNode document) {
         .forEach(name -> merged.put(name, stored.path(name).asInt()));
     return attempt.withEvidence(
         attempt.evidence().withRounds(Json.getMapper().convertValue(merged, RoundTally.class)));
+  }
+
+  /** No checksum covers {@code result.json}, which may have lost a reason that the entry has. */
+  private static AttemptSummary keepUnresolvedRounds(AttemptSummary attempt, JsonNode entry) {
+    List<String> labels = attempt.reasons().stream().map(Reason::getLabel).toList();
+    if (!hasSameRecording(entry, attempt)
+        || entry.path("reasons").valueStream().map(JsonNode::asText).allMatch(labels::contains)) {
+      return attempt;
+    }
+    int storedCount = entry.at("/evidence/rounds/unresolved").asInt();
+    return attempt.withEvidence(
+        attempt
+            .evidence()
+            .withRounds(attempt.evidence().rounds().withUnresolvedAtLeast(storedCount)));
   }
 
   private static boolean hasSameRecording(JsonNode entry, AttemptSummary attempt) {

@@ -238,6 +238,20 @@ class LegacyCampaignTest {
         .contains(expectedProblem);
   }
 
+  /** The entry of the clean attempt is what remains if its result.json loses a reason. */
+  @Test
+  void reasonThatOnlyTheEntryHasKeepsItsRoundUnresolved() throws IOException {
+    PathUtils.copyDirectory(FIXTURES.resolve("format-7-campaign"), directory);
+    Path file = directory.resolve(CampaignFiles.CAMPAIGN_JSON);
+    JsonNode campaign = readJson(file);
+    ObjectNode entry = (ObjectNode) campaign.at("/trials/0/attempts/0");
+    entry.put("verdict", "inconclusive").putArray("reasons").add("restore_failed");
+    ((ObjectNode) entry.at("/evidence/rounds")).put("inconclusive", 1).put("unresolved", 1);
+    Files.write(file, Json.toBytes(campaign));
+
+    assertThat(CampaignFiles.read(directory).totals().unresolvedRounds()).isOne();
+  }
+
   private List<String> verifyAlteredCopy(Path fixture, String original, String replacement)
       throws IOException {
     PathUtils.copyDirectory(fixture, directory);

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.Sha256;
+import org.lossmeter.report.AttemptReader;
 import org.lossmeter.report.TrialAnalyzer;
 import org.lossmeter.report.Verification;
 import org.lossmeter.report.html.HtmlRenderer;
@@ -36,6 +37,7 @@ class LegacyTrialTest {
   private static final String LOSS_7 =
       "format-7-campaign/trials/0002-async-replica-lag-attempt-1-fcc52f18";
   private static final String UNREAD_2 = "format-2-trials/unread-primary";
+  private static final String READS_2 = "format-2-trials/intermediate-reads";
   private static final String DEPOSED_3 = "format-3-corrected/deposed-primary-read";
   private static final String REPEATED_3 = "format-3-corrected/repeated-findings";
   private static final String STOPPED_3 = "format-3-corrected/stopped-clients";
@@ -188,6 +190,32 @@ class LegacyTrialTest {
         .set(property, Json.getMapper().readTree(json));
 
     assertAlterationIsDetected(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        CLEAN_7 + "|rounds_failure|{\"kind\": \"restore\"}|1",
+        CLEAN_7 + "|rounds_failure|{\"kind\": \"checkpoint\"}|0",
+        READS_2 + "|early_end|\"the restore after round 1 failed: diverged\"|1",
+        READS_2 + "|early_end|\"the coordinator ended the load early\"|0"
+      })
+  void recordedFailureIsUnresolvedWithoutAStoredReason(
+      String fixture, String property, String json, int expectedCount) throws IOException {
+    copyTrial(fixture);
+    Path file = directory.resolve("recording/trial.json");
+    String oldDigest = Sha256.computeHex(Files.readAllBytes(file));
+    JsonNode trial = readJson(file);
+    ((ObjectNode) trial.get("observations")).set(property, Json.getMapper().readTree(json));
+    Files.write(file, Json.toBytes(trial));
+    Path checksums = file.resolveSibling("SHA256SUMS");
+    Files.writeString(
+        checksums,
+        Files.readString(checksums).replace(oldDigest, Sha256.computeHex(Json.toBytes(trial))));
+
+    assertThat(AttemptReader.readSummary(directory, directory).evidence().rounds().unresolved())
+        .isEqualTo(expectedCount);
   }
 
   private void assertAlterationIsDetected(JsonNode result) throws IOException {

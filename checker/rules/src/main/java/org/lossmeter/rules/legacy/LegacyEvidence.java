@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.TrialRecord;
@@ -18,6 +19,13 @@ import org.lossmeter.rules.campaign.AttemptRules;
 
 /** Extracts what a campaign takes from an attempt of formats 1 to 7, besides its result. */
 final class LegacyEvidence {
+  /** Format 2 recorded a failed read, restore or replication only in {@code early_end}. */
+  private static final Pattern FAILED_END_OF_FORMAT_2 =
+      Pattern.compile(
+          "the read of round (?!.*the workers .* are not ready).*|the restore after round .*"
+              + "|the cluster was degraded .* did not replicate .*",
+          Pattern.DOTALL);
+
   private LegacyEvidence() {}
 
   /** {@code observations} is that property of {@code trial.json}, which may be missing. */
@@ -35,6 +43,7 @@ final class LegacyEvidence {
         Math.max(0, scheduledCount - load.path("sent").asLong() - load.path("skipped").asLong());
     List<ServerObservation> servers = parseServers(observations.path("servers"));
     return evidence
+        .withRounds(evidence.rounds().withUnresolvedAtLeast(hasFailed(trial, observations) ? 1 : 0))
         .withLegacyFormat(true)
         .withFaultBegan(
             hasInjection
@@ -46,6 +55,13 @@ final class LegacyEvidence {
                 + (loadAtFault.isMissingNode() ? load : loadAtFault).path("skipped").asLong())
         .withServers(servers.isEmpty() ? null : ServerSummary.of(servers))
         .withServersChanged(!servers.containsAll(parseServers(observations.path("final_servers"))));
+  }
+
+  /** Unlike the stored reasons, the recording's failure is covered by a checksum. */
+  private static boolean hasFailed(LegacyTrial trial, JsonNode observations) {
+    return trial.formatVersion() == 2
+        ? FAILED_END_OF_FORMAT_2.matcher(observations.path("early_end").asText()).matches()
+        : !observations.at("/rounds_failure/kind").asText("checkpoint").equals("checkpoint");
   }
 
   /**
