@@ -17,8 +17,8 @@ import org.lossmeter.result.Fingerprint;
 
 /**
  * What every agent of a campaign stores about it, whether or not it runs one of its attempts. It
- * outlasts the attempts and the coordinator's disk. Of one that 0.3.0 wrote, only the findings and
- * {@code collectedAttemptIds} still have an effect.
+ * outlasts the attempts and the coordinator's disk. Of one that 0.3.0 wrote, only the findings,
+ * {@code collectedAttemptIds} and {@code outputDirectory} still have an effect.
  *
  * @param labels the campaign's identity, as its attempts carry it
  * @param generation that of the coordinator that wrote it
@@ -36,6 +36,7 @@ import org.lossmeter.result.Fingerprint;
  * @param historyMissing whether the campaign was resumed from a directory that may be a backup,
  *     without an inventory or an intact copy elsewhere
  * @param inventory in the coordinator's copies, the agents of all of the campaign's runs
+ * @param outputDirectory a path on the coordinator's machine; null unless 0.3.0 wrote the manifest
  */
 @RecordBuilder
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -54,7 +55,8 @@ public record CampaignManifest(
     List<String> collectedAttemptIds,
     List<Endpoint> unlistedAgents,
     boolean historyMissing,
-    List<Endpoint> inventory)
+    List<Endpoint> inventory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String outputDirectory)
     implements CampaignManifestBuilder.With {
 
   /** The label that holds an attempt's {@code campaignId}. */
@@ -75,7 +77,7 @@ public record CampaignManifest(
    * @param lostCount the attempt's lower loss bound
    * @param revision grows with the evidence, which can also withdraw a running attempt's finding
    * @param fingerprintDigest identifies the system that lacks an ack or has an unresolved round;
-   *     null for any other finding, and for an unresolved round that 0.4.0 recorded
+   *     null for any other finding, for an unresolved round that 0.4.0 recorded, and in 0.3.0
    * @param calibration whether the finding is a failed calibration; false if 0.4.0 recorded it
    */
   public record Finding(
@@ -109,6 +111,15 @@ public record CampaignManifest(
 
     public boolean hasUnresolvedRound() {
       return severity == Severity.UNRESOLVED && !calibration;
+    }
+
+    /**
+     * Returns whether this is a loss or an unresolved round without a {@code fingerprintDigest}.
+     */
+    public boolean lacksFingerprint() {
+      return fingerprintDigest == null
+          && !calibration
+          && severity.compareTo(Severity.UNRESOLVED) >= 0;
     }
 
     /** Returns whether this shows more than {@code other}, which is null if nothing was found. */
@@ -185,11 +196,13 @@ public record CampaignManifest(
 
   /** Returns whether a finding may count against other campaigns. */
   public boolean hasLossOrUnresolvedRound() {
-    // Only a manifest of 0.3.0 is neither open nor sealed.
-    return (open || !seals.isEmpty())
-        && findings.values().stream()
-            .anyMatch(
-                finding -> finding.fingerprintDigest() != null || finding.hasUnresolvedRound());
+    return findings.values().stream()
+        .anyMatch(finding -> finding.fingerprintDigest() != null || concernsAnySystem(finding));
+  }
+
+  /** In a manifest of 0.4.0, a loss without a fingerprint is that of a failed calibration. */
+  public boolean concernsAnySystem(Finding finding) {
+    return finding.lacksFingerprint() && (finding.hasUnresolvedRound() || outputDirectory != null);
   }
 
   /** Returns the attempts whose recordings a seal covers. */

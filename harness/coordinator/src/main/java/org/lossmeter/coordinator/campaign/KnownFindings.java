@@ -198,12 +198,14 @@ public final class KnownFindings {
         collected,
         /* excluded= */ false,
         listLosses(firstId),
-        copyTo(manifest).hasLossOrUnresolvedRound() ? listUnresolved(firstId) : List.of());
+        listUnresolved(manifest));
   }
 
-  private List<UnresolvedFinding> listUnresolved(String campaignId) {
+  /** A loss of an unknown system counts like an unresolved round, which can be excluded. */
+  private List<UnresolvedFinding> listUnresolved(CampaignManifest manifest) {
+    String campaignId = manifest.campaignId();
     return findings.values().stream()
-        .filter(CampaignManifest.Finding::hasUnresolvedRound)
+        .filter(finding -> finding.hasUnresolvedRound() || manifest.concernsAnySystem(finding))
         .map(CampaignManifest.Finding::fingerprintDigest)
         .distinct()
         .sorted(Comparator.nullsFirst(Comparator.naturalOrder()))
@@ -270,9 +272,13 @@ public final class KnownFindings {
 
   private String addFingerprint(CampaignTrial trial, @Nullable AttemptSummary attempt) {
     Fingerprint fingerprint = trial.computeFingerprint(attempt);
-    String digest = Sha256.computeHex(Json.toBytes(fingerprint));
+    String digest = computeDigest(fingerprint);
     fingerprints.put(digest, fingerprint);
     return digest;
+  }
+
+  static String computeDigest(Fingerprint fingerprint) {
+    return Sha256.computeHex(Json.toBytes(fingerprint));
   }
 
   /**

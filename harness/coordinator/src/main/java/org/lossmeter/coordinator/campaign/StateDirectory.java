@@ -51,7 +51,14 @@ public final class StateDirectory {
 
   /** An account without the directory has no manifests. */
   static List<CampaignManifest> listManifests() throws IOException {
-    return new CampaignManifestStore(findPath()).listManifests();
+    return new CampaignManifestStore(findPath())
+        .listManifests().stream().map(StateDirectory::upgradeManifest).toList();
+  }
+
+  /** The fingerprints must outlast the output directory that they come from. */
+  private static CampaignManifest upgradeManifest(CampaignManifest stored) {
+    CampaignManifest upgraded = LegacyManifests.addFingerprints(stored);
+    return upgraded.equals(stored) ? stored : storeManifest(upgraded);
   }
 
   static List<String> listDamagedIds() throws IOException {

@@ -77,16 +77,29 @@ class KnownFindingsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,false,1", "true,true,0", "false,false,0"})
-  void findingWithoutAFingerprintCountsUnlessItIsACalibrationsOrOfVersion030(
-      boolean open, boolean calibration, int expectedCount) {
+  @CsvSource({
+    "UNRESOLVED, , false, 1",
+    "UNRESOLVED, , true, 0",
+    "MISSING_ACK, , false, 0",
+    "UNRESOLVED, directory-of-0.3.0, false, 1",
+    "MISSING_ACK, directory-of-0.3.0, false, 1",
+    "MISSING_ACK, directory-of-0.3.0, true, 0",
+    "UNCOVERED, directory-of-0.3.0, false, 0"
+  })
+  void findingWithoutAFingerprintCountsUnlessItIsACalibrations(
+      CampaignManifest.Severity severity,
+      String outputDirectory,
+      boolean calibration,
+      int expectedCount) {
     CampaignManifest.Finding finding =
-        new CampaignManifest.Finding(
-            "trial", CampaignManifest.Severity.UNRESOLVED, 0, 1, null, calibration);
+        new CampaignManifest.Finding("trial", severity, 0, 1, null, calibration);
 
     assertThat(
             RecordedCampaigns.describeManifest(
-                    INITIAL.withOpen(open).withFindings(Map.of("attempt", finding)))
+                    INITIAL
+                        .withOpen(outputDirectory == null)
+                        .withOutputDirectory(outputDirectory)
+                        .withFindings(Map.of("attempt", finding)))
                 .unresolved())
         .hasSize(expectedCount);
   }

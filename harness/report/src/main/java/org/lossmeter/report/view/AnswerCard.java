@@ -119,8 +119,11 @@ public record AnswerCard(
   }
 
   private static String describeEarlierRound(UnresolvedFinding finding) {
-    return "Campaign %s had an unresolved round on what may be the same system%s."
-        .formatted(finding.campaignId(), finding.excluded() ? ", which --exclude sets aside" : "");
+    return "Campaign %s had %s on what may be the same system%s."
+        .formatted(
+            finding.campaignId(),
+            finding.fingerprint() == null ? "a loss or an unresolved round" : "an unresolved round",
+            finding.excluded() ? ", which --exclude sets aside" : "");
   }
 
   private static String describeScope(ProfileView view) {

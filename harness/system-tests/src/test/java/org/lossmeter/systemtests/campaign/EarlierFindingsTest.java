@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.lossmeter.common.Json;
+import org.lossmeter.control.CampaignManifest;
+import org.lossmeter.control.CampaignManifestStore;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.report.CampaignFiles;
+import org.lossmeter.result.Fingerprint;
 import org.lossmeter.result.KnownLoss;
 import org.lossmeter.systemtests.LossmeterProcess;
 
@@ -140,6 +145,40 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
         .forEach(finding -> ((ObjectNode) finding).remove("fingerprint_digest"));
     Files.write(directory.resolve(STATE_MANIFEST), Json.toBytes(manifest));
     readReport(5, "tuesday", "--require=yes");
+  }
+
+  /** The fixture's loss is that of async replication, which is another system. */
+  @Test
+  void lossOfVersion030CountsUnlessItsDirectoryShowsAnotherSystem() throws Exception {
+    String legacyId = "60245867f4d0ef7a";
+    Path legacyDirectory = directory.resolve("legacy");
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanCampaign("sunday");
+    Files.writeString(
+        directory.resolve(STATE_MANIFEST).resolveSibling(legacyId + ".json"),
+        """
+        {"campaign_id": "%s", "plan_digest": "0", "labels": {}, "output_directory": "%s",
+         "generation": 0, "sequence_number": 1, "status": "ENDED", "open_attempts": [],
+         "findings": {"fcc52f182f409090": {"trial_id": "0002-async-replica-lag",
+           "severity": "MISSING_ACK", "lost_count": 1094, "revision": 9223372036854775807}}}
+        """
+            .formatted(legacyId, legacyDirectory));
+
+    readReport(5, "sunday", "--require=yes");
+    readReport(0, "sunday", "--require=yes", "--exclude=" + legacyId);
+
+    FileUtils.copyDirectory(
+        new File("src/test/resources/format-7-campaign"), legacyDirectory.toFile());
+    readReport(0, "sunday", "--require=yes");
+    deleteDirectory("legacy");
+    readReport(0, "sunday", "--require=yes");
+    CampaignManifest stored =
+        new CampaignManifestStore(directory.resolve("state/lossmeter"))
+            .findManifest(legacyId)
+            .orElseThrow();
+    assertThat(stored.fingerprints().values())
+        .extracting(Fingerprint::profile)
+        .containsExactly("async");
   }
 
   @Test
