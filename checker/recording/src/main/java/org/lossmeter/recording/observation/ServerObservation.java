@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitContract added by the controller
  * @param missingInputs what the user's files leave open about this node; added by the controller
  * @param captureVersion the {@code capture_version} of the configuration's capture; added by the
- *     controller. Null without a capture, and in recordings of 0.4.0
+ *     controller. 0 for server files without a capture. Null without either, and in 0.4.0
  */
 @RecordBuilder
 public record ServerObservation(

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.lossmeter.common.KnownIssue;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.recording.observation.ConfigurationObservation;
 import org.lossmeter.recording.observation.ReplicationObservation;
 import org.lossmeter.recording.observation.ServerObservation;
@@ -29,18 +28,24 @@ class LegacyCaptureTest {
     assertThat(computeAnswer(server.withCaptureVersion(captureVersion))).isEqualTo(expected);
   }
 
-  /** The clients choose this server's mode, so only its captured defaults hint at a capture. */
-  @Test
-  void captureThatNoOriginCitesRulesOutAYes() {
-    Answer answer =
-        computeAnswer(
-            createServer(
-                null, List.of("active-defrag-max-scan-fields 1000", "active-expire-effort 1")));
+  /** The clients or {@code database.settings} decide the mode, so no origin cites the capture. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "active-defrag-max-scan-fields 1000; active-expire-effort 1; lfu-decay-time 1; tracking-table-max-keys 1000000",
+        "loose_default_storage_engine = InnoDB; innodb_doublewrite = ON; innodb_flush_log_at_timeout = 1; relay_log_purge = ON; relay_log_recovery = OFF",
+        "full_page_writes = 'on'; max_slot_wal_keep_size = '-1'; wal_receiver_timeout = '60000'; wal_sender_timeout = '60000'; wal_sync_method = 'fdatasync'; wal_writer_delay = '200'"
+      })
+  void captureThatNoOriginCitesRulesOutAYes(String capturedLines) {
+    List<String> lines = List.of(capturedLines.split("; "));
 
-    KnownIssue.expectFailure(
-        "uncited-stored-capture-keeps-yes",
-        "NOT_YET",
-        () -> assertThat(answer).isEqualTo(Answer.NOT_YET));
+    assertThat(computeAnswer(createServer(null, lines))).isEqualTo(Answer.NOT_YET);
+    assertThat(computeAnswer(createServer(null, lines.subList(1, lines.size()))))
+        .as("a file with only some of those names")
+        .isEqualTo(Answer.YES);
+    assertThat(computeAnswer(createServer(null, lines).withCaptureVersion(0)))
+        .as("a file with all those names, in a later release")
+        .isEqualTo(Answer.YES);
   }
 
   private static ServerObservation createServer(@Nullable String origin, List<String> lines) {

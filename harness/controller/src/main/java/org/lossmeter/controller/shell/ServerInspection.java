@@ -2,6 +2,7 @@ package org.lossmeter.controller.shell;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -96,7 +97,10 @@ final class ServerInspection {
     }
     return server
         .withSettings(settings)
-        .withCaptureVersion(inspection.captureVersion())
+        .withCaptureVersion(
+            plan.settings().database().configuration() == null
+                ? null
+                : Objects.requireNonNullElse(inspection.captureVersion(), 0))
         .withMissingInputs(inspection.missingInputs())
         .withCommitOverrides(
             Stream.concat(server.commitOverrides().stream(), inspection.commitOverrides().stream())
