@@ -49,8 +49,8 @@ either an anomaly or was purged unread, and the sets alone cannot tell which. In
 because a reconnect can reorder a client's writes. A MySQL read from a cursor may also return a partial log without saying so.
 
 The adapter therefore states it: `LogCoverage.EXPIRED` promises that every accepted cursor had its whole log. A row that such a read had
-to return is `state_only`, and any other is counted in `log_unchecked`. A state-only row of the first or the last round is thus only
-unchecked, because those reads have no cursor.
+to return is `state_only`, and any other is counted in `log_unchecked`. The first and the last round have no cursor, and
+[were added later](bugs/read-does-not-state-its-log.md).
 
 ## Gain
 

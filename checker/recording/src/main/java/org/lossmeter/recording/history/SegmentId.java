@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 import org.lossmeter.common.SnakeCaseLabeled;
 
 /**
- * Identifies a {@link HistorySegment}. Of the segments of one round, the greatest has all that the
- * ledger committed for the others.
+ * Identifies a {@link HistorySegment}. Of the open and closed segments of one round, the greatest
+ * has all that the ledger committed for the others.
  *
  * @param round the round's number, from 1
  * @param generation higher than that of each earlier controller that made a decision
@@ -18,7 +18,7 @@ import org.lossmeter.common.SnakeCaseLabeled;
 public record SegmentId(int round, Kind kind, int generation, int sequence)
     implements Comparable<SegmentId> {
   private static final Pattern FILE_NAME =
-      Pattern.compile("([0-9]{1,9})-(open|closed|sealed)-([0-9]{1,9})-([0-9]{1,9})\\.zip");
+      Pattern.compile("([0-9]{1,9})-(open|closed|sealed|proposed)-([0-9]{1,9})-([0-9]{1,9})\\.zip");
   private static final Comparator<SegmentId> ORDER =
       Comparator.comparingInt(SegmentId::round)
           .thenComparing(SegmentId::kind)
@@ -32,7 +32,12 @@ public record SegmentId(int round, Kind kind, int generation, int sequence)
     /** It ends with that read. */
     CLOSED,
     /** It is the whole recording, with the final read of the sealed ledger's writes. */
-    SEALED
+    SEALED,
+    /**
+     * It is like a closed one, with a read that the ledger had not decided yet. It counts only if
+     * the attempt ends without the round's closed segment.
+     */
+    PROPOSED
   }
 
   /** Returns the ID whose {@link #formatFileName} is {@code name}, if there is one. */

@@ -58,6 +58,13 @@ public final class SegmentIndex {
     return listRoundIds(round).stream().reduce((earlier, later) -> later);
   }
 
+  /** Returns the proposed segments of the round after the closed ones. */
+  public List<SegmentId> listPendingProposals() {
+    return ids.stream()
+        .filter(id -> id.round() == closedRoundCount + 1 && id.kind() == SegmentId.Kind.PROPOSED)
+        .toList();
+  }
+
   public List<SegmentId> listIds() {
     return List.copyOf(ids);
   }

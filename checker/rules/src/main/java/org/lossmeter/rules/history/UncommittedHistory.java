@@ -47,11 +47,12 @@ public final class UncommittedHistory {
               .withDisturbedRounds(List.of());
       return sealed.withTrial(sealed.trial().withInvalidity(afterRead));
     }
-    int roundCount = segments.getIndex().countRounds();
+    SegmentSource history = ProposedHistory.selectHistory(segments);
+    int roundCount = history.getIndex().countRounds();
     if (roundCount == 0) {
       return Recording.createInvalid(trial, events);
     }
-    Recording joined = SegmentJoin.joinRounds(segments, 1, roundCount);
+    Recording joined = SegmentJoin.joinRounds(history, 1, roundCount);
     Recording recording =
         joined
             .withTrial(trial.withObservations(joined.trial().observations()))

@@ -17,6 +17,7 @@ import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.HistorySegment;
+import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.trial.InvalidityRules;
@@ -28,6 +29,25 @@ class UncommittedHistoryTest {
       InvalidityRules.describeLostAgents("lost").withMajorityConfirmed(true);
 
   private final SegmentList segments = new SegmentList();
+
+  /** The controller ended between the ledger's decision of round 3 and its closed segment. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "7, 3"})
+  void proposalAddsNoRoundUnlessItFoundALoss(long lostCount, int expectedRoundCount) {
+    SyntheticHistory history = new SyntheticHistory();
+    segments.addSegment(history.closeRound(0));
+    segments.addSegment(history.closeRound(0));
+    segments.addSegment(
+        new HistorySegment(
+            new SegmentId(3, SegmentId.Kind.PROPOSED, 0, 0),
+            history.closeRound(lostCount).recording()));
+
+    TrialResult result = Reconciler.reconcile(createRecording(LOST_AGENT, List.of()));
+
+    assertThat(result.keptRounds()).hasSize(expectedRoundCount);
+    assertThat(RoundFindings.sumLossBounds(result.roundFindings()).lower()).isEqualTo(lostCount);
+    assertThat(new RunningFindings().judgeNewSegments(segments)).hasSize(2);
+  }
 
   /** The continuation started after two rounds, and the machine then returned with the third. */
   @ParameterizedTest

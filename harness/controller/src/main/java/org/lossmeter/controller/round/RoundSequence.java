@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -190,7 +189,11 @@ public final class RoundSequence {
 
   private SegmentBuilder.Input describeRound(int number) {
     boolean finished = number <= finishedRounds.size();
-    RoundReport report = finished ? finishedRounds.get(number - 1) : describeUnfinishedRound();
+    return describeRound(
+        number, finished ? finishedRounds.get(number - 1) : describeUnfinishedRound(), finished);
+  }
+
+  private SegmentBuilder.Input describeRound(int number, RoundReport report, boolean finished) {
     return new SegmentBuilder.Input(
         report.withRestore(restoreLog.listObservations(number - 1)),
         number == 1 ? null : finishedRounds.get(number - 2).getLastRead(),
@@ -239,6 +242,11 @@ public final class RoundSequence {
         .saveObservations()
         .thenCompose(unused -> context.log().decideValue(FAILED_END, end))
         .thenCompose(decided -> publishEnd(decided).thenApply(unused -> decided));
+  }
+
+  private CompletableFuture<?> proposeRound(RoundReport report) {
+    return segments.proposeRound(
+        () -> describeRound(finishedRounds.size() + 1, report, /* finished= */ true));
   }
 
   private void publishInBackground() {
@@ -382,8 +390,10 @@ public final class RoundSequence {
             .thenCompose(result -> saveObservations(result).thenApply(unused -> result));
     return decideOrEnd(
         read,
-        getResultKey(),
-        this::addFinishedRound,
+        result ->
+            proposeRound(result)
+                .thenCompose(unused -> context.log().decideValue(getResultKey(), result))
+                .thenAccept(this::addFinishedRound),
         report,
         RoundReader::classifyFailure,
         "the read of round " + (finishedRounds.size() + 1));
@@ -444,8 +454,11 @@ public final class RoundSequence {
                 .restoreCluster(/* repeated= */ startCount.incrementAndGet() > 1);
     return decideOrEnd(
         context.machines().repeatIfInterrupted(restore),
-        getRestoreKey(),
-        result -> restored = result,
+        result ->
+            context
+                .log()
+                .decideValue(getRestoreKey(), result)
+                .thenAccept(decided -> restored = decided),
         null,
         failure -> RoundsFailure.Kind.RESTORE,
         "the restore after round " + number);
@@ -477,8 +490,7 @@ public final class RoundSequence {
    */
   private <T> CompletableFuture<Optional<End>> decideOrEnd(
       CompletableFuture<T> task,
-      LogKey<T> key,
-      Consumer<T> listener,
+      Function<T, CompletableFuture<?>> decider,
       @Nullable RoundReport unreadRound,
       Function<Throwable, RoundsFailure.Kind> classifier,
       String description) {
@@ -486,11 +498,7 @@ public final class RoundSequence {
     return task.handle(
             (value, error) -> {
               if (error == null) {
-                return context
-                    .log()
-                    .decideValue(key, value)
-                    .thenAccept(listener)
-                    .thenApply(unused -> Optional.<End>empty());
+                return decider.apply(value).thenApply(unused -> Optional.<End>empty());
               }
               RoundsFailure failure =
                   context.machines().listFailures().isEmpty()

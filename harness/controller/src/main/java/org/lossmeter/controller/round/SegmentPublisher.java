@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
@@ -41,6 +43,9 @@ final class SegmentPublisher {
   /** The last closed round that every responsive agent has confirmed to this controller. */
   private int confirmedRound;
 
+  /** The proposal of the last round's read, if it has every event that its closed segment needs. */
+  private @Nullable HistorySegment completeProposal;
+
   /** {@code rounds} describes a finished round, or the one after them, by its number. */
   SegmentPublisher(
       TrialContext context,
@@ -53,11 +58,47 @@ final class SegmentPublisher {
     this.rounds = rounds;
   }
 
+  /**
+   * Precedes the ledger's decision of the read that ends the round of {@code input}. The controller
+   * may end right after that decision, and have no successor.
+   */
+  CompletableFuture<?> proposeRound(Supplier<SegmentBuilder.Input> input) {
+    return awaitEvidence(context.events().fetchRequiredEvents())
+        .thenCompose(
+            complete ->
+                buildProposal(input.get())
+                    .thenCompose(
+                        segment -> {
+                          completeProposal = complete ? segment : null;
+                          return copySegment(segment);
+                        }));
+  }
+
+  private CompletableFuture<HistorySegment> buildProposal(SegmentBuilder.Input input) {
+    return builder.buildSegment(
+        createId(finishedRoundCount.getAsInt() + 1, SegmentId.Kind.PROPOSED), input);
+  }
+
+  private CompletableFuture<HistorySegment> buildClosedSegment(int number) {
+    HistorySegment proposal = completeProposal;
+    completeProposal = null;
+    if (proposal != null && proposal.recording().reads().containsKey(getReadName(number))) {
+      return CompletableFuture.completedFuture(
+          new HistorySegment(createId(number, SegmentId.Kind.CLOSED), proposal.recording()));
+    }
+    return awaitEvidence(context.events().fetchRequiredEvents())
+        .thenCompose(complete -> buildSegment(number, SegmentId.Kind.CLOSED));
+  }
+
+  /** The ledger may have decided the read of an earlier controller instead of the proposed one. */
+  private String getReadName(int number) {
+    return rounds.apply(number).report().getLastRead().getName();
+  }
+
   /** Publishes the last finished round. The ledger has decided its read and its roles. */
   CompletableFuture<?> publishClosedRound() {
     int number = finishedRoundCount.getAsInt();
-    return awaitEvidence(context.events().fetchRequiredEvents())
-        .thenCompose(complete -> buildSegment(number, SegmentId.Kind.CLOSED))
+    return buildClosedSegment(number)
         .thenCompose(this::copySegment)
         .thenAccept(
             replies -> {
@@ -169,9 +210,11 @@ final class SegmentPublisher {
   }
 
   private CompletableFuture<HistorySegment> buildSegment(int number, SegmentId.Kind kind) {
-    return builder.buildSegment(
-        new SegmentId(number, kind, context.log().getGeneration(), ++segmentCount),
-        rounds.apply(number));
+    return builder.buildSegment(createId(number, kind), rounds.apply(number));
+  }
+
+  private SegmentId createId(int number, SegmentId.Kind kind) {
+    return new SegmentId(number, kind, context.log().getGeneration(), ++segmentCount);
   }
 
   private CompletableFuture<Map<AgentPort, CompletableFuture<Boolean>>> copySegment(

@@ -92,7 +92,7 @@ public record AttemptDirectory(Path path) {
       SegmentStore segments = new SegmentStore(path);
       TrialRecord trial = info.createInvalidRecord(invalidity);
       // Only the segments have the rate that the controller measured.
-      Optional<SegmentId> first = segments.getIndex().findLatest(1);
+      Optional<SegmentId> first = segments.getIndex().listIds().stream().findFirst();
       if (info.settings().load().autoRate() && first.isPresent()) {
         trial = trial.withSettings(segments.loadSegment(first.get()).trial().settings());
       }

@@ -100,14 +100,17 @@ final class SegmentCopier {
       if (!copiesDeleted
           && copiedCounts.getOrDefault(agent, 0) < status.getValue().segmentCount()) {
         try {
-          List<SegmentId> ids = agents.listSegments(agent);
+          List<SegmentId> listedIds = agents.listSegments(agent);
+          // A proposal counts only after the attempt's end.
+          List<SegmentId> ids =
+              listedIds.stream().filter(id -> id.kind() != SegmentId.Kind.PROPOSED).toList();
           for (SegmentId id : ids) {
             // A sealed segment can be too large for a poll, so it gets only one try.
             if (id.kind() != SegmentId.Kind.SEALED) {
               copySegment(agent, id, POLL_TIMEOUT);
             }
           }
-          copiedCounts.put(agent, ids.size());
+          copiedCounts.put(agent, listedIds.size());
           for (SegmentId id : ids) {
             copySegment(agent, id, POLL_TIMEOUT);
           }

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -65,6 +66,9 @@ final class FakeAgent implements AgentPort {
   final SegmentList segments = new SegmentList();
   boolean segmentsWritable = true;
   boolean segmentsReadable = true;
+
+  /** Like {@link #segmentsWritable}, but evaluated at each request. */
+  BooleanSupplier segmentFilter = () -> true;
 
   /** Gets each segment once it is stored, and returns whether the reply is dropped. */
   Predicate<HistorySegment> segmentListener = segment -> false;
@@ -280,7 +284,7 @@ final class FakeAgent implements AgentPort {
 
   @Override
   public CompletableFuture<Integer> storeSegment(HistorySegment segment) {
-    if (!segmentsWritable) {
+    if (!segmentsWritable || !segmentFilter.getAsBoolean()) {
       return CompletableFuture.failedFuture(new IOException("No space left on device"));
     }
     return handleRequest(() -> segments.addSegment(segment))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import org.lossmeter.result.RoundTally;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.rules.trial.HarnessFailureRules;
+import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.simulation.kernel.Simulator;
 
 /**
@@ -59,25 +61,35 @@ class RecordedFindingsTest {
         .containsExactly(20L);
   }
 
-  /** Only a controller turns the ledger's decisions into segments. */
   @Test
   void committedRoundCountsIfNoControllerOutlastsItsDecision() {
     trial.rows.absent.add(1, 11, 30);
     trial.readListener = () -> trial.agent.eventDelayMillis = 500;
-    trial.startController();
-    while (trial.ledger.getDecisions().keySet().stream()
-        .noneMatch(key -> key.endsWith("/result"))) {
-      trial.simulator.runNextEvent();
-    }
-    trial.killController();
+    killControllerAtDecision(trial, "/result");
+
+    assertThat(trial.agent.segments.listFindings())
+        .as("rounds with a loss")
+        .anyMatch(round -> round.lossBounds().lower() == 20);
+  }
+
+  @Test
+  void cleanRoundIsNotKeptByItsProposal() {
+    killControllerAtDecision(trial, "/result");
+
+    assertThat(trial.agent.segments.getIndex().listPendingProposals()).isNotEmpty();
+    assertThat(trial.agent.segments.listFindings()).noneMatch(RoundFindings::finished);
+  }
+
+  @Test
+  void committedFailureCountsIfNoControllerOutlastsItsDecision() {
+    trial.cluster.restoreFailure = new IOException("diverged");
+    killControllerAtDecision(trial, "rounds/failure");
+    RoundTally rounds = tallyRounds(trial.agent.segments, InvalidityRules.COORDINATOR_EXIT);
 
     KnownIssue.expectFailure(
-        "committed-round-without-controller",
-        "rounds with a loss",
-        () ->
-            assertThat(trial.agent.segments.listFindings())
-                .as("rounds with a loss")
-                .anyMatch(round -> round.lossBounds().lower() == 20));
+        "committed-failure-without-controller",
+        "unresolved rounds",
+        () -> assertThat(rounds.unresolved()).as("unresolved rounds").isEqualTo(1));
   }
 
   @Test
@@ -285,6 +297,20 @@ class RecordedFindingsTest {
             List.of(new UnplannedFault(UnplannedFault.Kind.DISK_FULL, "worker-1", "")),
             List.of())
         .attributeError(abort);
+  }
+
+  /** No segment that follows the decision reaches the agent. */
+  private static void killControllerAtDecision(FakeTrial running, String keySuffix) {
+    BooleanSupplier decided =
+        () ->
+            running.ledger.getDecisions().keySet().stream()
+                .anyMatch(key -> key.endsWith(keySuffix));
+    running.agent.segmentFilter = () -> !decided.getAsBoolean();
+    running.startController();
+    while (!decided.getAsBoolean()) {
+      running.simulator.runNextEvent();
+    }
+    running.killController();
   }
 
   private static RoundTally tallyRounds(SegmentList segments, Invalidity abort) {

@@ -15,7 +15,7 @@ enum Stage {
   CHECKPOINT("takeCheckpoint"),
   READ("readNewRows"),
   ROW_STORAGE("storeRows"),
-  /** The ledger has decided a read, and no agent has its segment yet. */
+  /** The ledger has stored the rows of a read, and no agent has its segment yet. */
   SEGMENT("replayCommitted"),
   RESTORE("restoreNode"),
   LOAD_END("stopLoad"),

@@ -83,6 +83,20 @@ class FailedCollectionTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void proposedLossCountsOnceItsAttemptHasEnded() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    LossmeterProcess campaign = startNight("out");
+    SimulatedController controller = awaitNextController();
+    controller.beginFault();
+    controller.proposeRound(7);
+    controller.abortAttempt();
+
+    campaign.awaitExit(3);
+
+    assertThat(fixture.readVerifiedResult("out").totals().lossBounds().lower()).isEqualTo(7);
+  }
+
+  @Test
   void uncollectedSegmentPreventsTheSealAndTheDrainingOfItsMachine() throws Exception {
     fixture.writeCampaign(1, 1, LOAD);
     LossmeterProcess campaign = startNight("out");

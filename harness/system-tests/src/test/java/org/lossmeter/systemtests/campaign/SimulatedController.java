@@ -103,6 +103,14 @@ final class SimulatedController {
         new HistorySegment(new SegmentId(1, SegmentId.Kind.OPEN, 0, 0), round), plan.getAgents());
   }
 
+  /** Stores the proposal of the round after those of {@link #publishRound}. */
+  void proposeRound(long lostCount) {
+    awaitStart();
+    SegmentId id = new SegmentId(segments.size() + 1, SegmentId.Kind.PROPOSED, 0, 0);
+    copySegment(
+        new HistorySegment(id, history.closeRound(lostCount).recording()), plan.getAgents());
+  }
+
   private void copySegment(HistorySegment segment, Collection<Endpoint> recipients) {
     byte[] archive = SyntheticHistory.encodeSegment(segment);
     for (Endpoint agent : recipients) {
