@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
 import org.lossmeter.process.Uptime;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.history.SegmentId;
@@ -216,6 +217,12 @@ public interface AgentApi {
    * nodes named in {@code excludedNodes} do not count.
    */
   CompletableFuture<Boolean> probeLedgerMajority(String attemptId, List<String> excludedNodes);
+
+  /**
+   * Returns an event for each worker process whose stream in the ledger has retracted an answer of
+   * the application. Returns none if no majority of the ledger replies within 8 s.
+   */
+  CompletableFuture<List<Event>> readRetractions(String attemptId);
 
   /** Reads the clock with which this machine's processes stamp their events. */
   CompletableFuture<Uptime> readUptime();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.lossmeter.ledger.client.ControllerSession;
 import org.lossmeter.ledger.client.MajorityProbe;
+import org.lossmeter.ledger.client.StreamSnapshot;
 import org.lossmeter.ledger.network.SocketNetwork;
 import org.lossmeter.ledger.protocol.Limits;
 import org.lossmeter.network.Dialer;
@@ -65,14 +67,43 @@ public final class LedgerSession implements AutoCloseable {
                   .map(name -> plan.getProcess(name).number() - 1)
                   .collect(Collectors.toSet()));
       network.start(probe);
-      return probe
-          .awaitConfirmation()
-          .thenApply(unused -> true)
-          .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
+      return awaitWithin(probe.awaitConfirmation(), timeout);
     } finally {
       EventLoops.shutDownGroup(group);
     }
+  }
+
+  /**
+   * Blocks while it passes the entries of a {@link StreamSnapshot} to {@code consumer}, without a
+   * session. Passes none if no majority replies within {@code majorityTimeout}, and throws if the
+   * read then exceeds {@code readTimeout}.
+   */
+  public static void readStreams(
+      AttemptPlan plan,
+      Dialer dialer,
+      Predicate<String> nameFilter,
+      BiConsumer<String, byte[]> consumer,
+      Duration majorityTimeout,
+      Duration readTimeout) {
+    EventLoopGroup group = EventLoops.createGroup(1, "ledger-snapshot");
+    try {
+      SocketNetwork network = new SocketNetwork(plan, dialer, group.next());
+      StreamSnapshot snapshot =
+          new StreamSnapshot(network.getMembership(), network, nameFilter, consumer);
+      network.start(snapshot);
+      if (awaitWithin(snapshot.awaitMajority(), majorityTimeout)) {
+        snapshot.awaitCompletion().orTimeout(readTimeout.toMillis(), TimeUnit.MILLISECONDS).join();
+      }
+    } finally {
+      EventLoops.shutDownGroup(group);
+    }
+  }
+
+  private static boolean awaitWithin(CompletableFuture<?> future, Duration timeout) {
+    return future
+        .thenApply(unused -> true)
+        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** Completes once a majority is in service and refuses the proposals of earlier controllers. */

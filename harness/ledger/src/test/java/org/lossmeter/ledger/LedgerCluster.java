@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,6 +121,19 @@ final class LedgerCluster implements AutoCloseable {
   boolean probeMajority(Duration timeout, String... excludedNodes) {
     return LedgerSession.probeMajority(
         plan, createDialer("agent"), List.of(excludedNodes), timeout);
+  }
+
+  /** Returns the indexes that the entries of {@code stream} start with, without a session. */
+  List<Long> readSnapshot(String stream, Duration majorityTimeout) {
+    List<Long> indexes = new ArrayList<>();
+    LedgerSession.readStreams(
+        plan,
+        createDialer("agent"),
+        stream::equals,
+        (name, entry) -> indexes.add(ByteBuffer.wrap(entry).getLong()),
+        majorityTimeout,
+        TIMEOUT);
+    return indexes;
   }
 
   /** Opens a session that supersedes all earlier ones. */

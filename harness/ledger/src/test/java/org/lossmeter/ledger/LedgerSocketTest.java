@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -195,6 +196,24 @@ class LedgerSocketTest {
     cluster.stopNodes(1, 2);
     cluster.startNodes(1, 2);
     assertThat(cluster.probeMajority(Duration.ofSeconds(1))).isFalse();
+  }
+
+  @Test
+  void snapshotHasEveryCommittedEntryAndDisturbsNoWriter() throws IOException {
+    startCluster(3, 1, 2);
+    LedgerSession session = cluster.openSession();
+    NumberedStream stream = cluster.openWriter("stream");
+    awaitResult(stream.appendEntries(1_000, 64));
+    awaitResult(cluster.openWriter("other").appendEntries(10, 64));
+    cluster.startNodes(3);
+
+    assertThat(cluster.readSnapshot("stream", LedgerCluster.TIMEOUT))
+        .isEqualTo(LongStream.range(0, 1_000).boxed().toList());
+
+    awaitResult(stream.appendEntries(1, 64));
+    assertThat(awaitResult(session.decide("key", new byte[] {1}))).containsExactly(1);
+    cluster.stopNodes(2, 3);
+    assertThat(cluster.readSnapshot("stream", Duration.ofSeconds(1))).isEmpty();
   }
 
   @Test

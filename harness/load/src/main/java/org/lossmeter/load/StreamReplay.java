@@ -84,6 +84,15 @@ public final class StreamReplay implements CommittedWrites {
     return outcomes;
   }
 
+  /** Returns the names of the workers' streams that have retracted an outcome, in order. */
+  public List<String> listRetractingStreams() {
+    requireConsistency();
+    return workers.keySet().stream()
+        .filter(stream -> getWorker(stream).hasRetraction())
+        .sorted()
+        .toList();
+  }
+
   private WorkerReplay getWorker(String stream) {
     return workers.computeIfAbsent(stream, unused -> new WorkerReplay());
   }

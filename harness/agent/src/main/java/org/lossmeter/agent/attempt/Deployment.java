@@ -43,6 +43,7 @@ import org.lossmeter.agent.process.ProcessLauncher;
 import org.lossmeter.agent.process.StartLimiter;
 import org.lossmeter.agent.service.AgentContext;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.common.fact.HookReport;
@@ -268,6 +269,10 @@ public final class Deployment {
   public boolean probeLedgerMajority(List<String> excludedNodes) {
     return LedgerSession.probeMajority(
         dialer.getPlan(), dialer, excludedNodes, LEDGER_PROBE_TIMEOUT);
+  }
+
+  public List<Event> readRetractions() {
+    return LedgerRetractions.readEvents(dialer, LEDGER_PROBE_TIMEOUT);
   }
 
   public FaultApplier getFaults() {

@@ -31,6 +31,7 @@ import org.lossmeter.agent.attempt.ProbeDataDeletion;
 import org.lossmeter.agent.network.NamespaceBackend;
 import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.Event;
 import org.lossmeter.common.Json;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.AgentApi;
@@ -490,6 +491,11 @@ public final class AgentService implements AgentApi {
   public CompletableFuture<Boolean> probeLedgerMajority(
       String attemptId, List<String> excludedNodes) {
     return callAsync(() -> getDeployment(attemptId).probeLedgerMajority(excludedNodes));
+  }
+
+  @Override
+  public CompletableFuture<List<Event>> readRetractions(String attemptId) {
+    return callAsync(() -> getDeployment(attemptId).readRetractions());
   }
 
   @Override

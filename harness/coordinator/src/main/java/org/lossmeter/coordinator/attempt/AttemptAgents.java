@@ -35,6 +35,7 @@ import org.lossmeter.settings.TrialSettings;
 public final class AttemptAgents {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LEDGER_READ_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(3);
   static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
 
@@ -204,6 +205,12 @@ public final class AttemptAgents {
             recipients, JOIN_TIMEOUT, api -> api.probeLedgerMajority(attemptId, excludedNodes))
         .values()
         .containsValue(true);
+  }
+
+  /** Returns the result of {@link AgentApi#readRetractions} on {@code agent}. */
+  List<Event> readRetractions(Endpoint agent) throws FailedCallException {
+    return callApi(List.of(agent), LEDGER_READ_TIMEOUT, api -> api.readRetractions(attemptId))
+        .requireValue(agent, "Reading the application's late acks from the ledger");
   }
 
   Replies<Void> requestStop(Endpoint controllerAgent) {

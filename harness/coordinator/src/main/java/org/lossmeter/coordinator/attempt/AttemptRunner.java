@@ -313,6 +313,11 @@ public final class AttemptRunner {
     if (state.getPhase() != Phase.DONE) {
       recordAbort(selected);
       collector.collectEvents();
+      if (info.settings().load().application() != null && state.hasFaultBegun()) {
+        collector
+            .collectRetractions()
+            .ifPresent(failure -> context.log().accept("Warning: " + failure.getMessage()));
+      }
       // A stopped attempt accepts no commit, so the search for a recording below is final.
       agents.stopAttempt(/* keepData= */ true);
     } else {

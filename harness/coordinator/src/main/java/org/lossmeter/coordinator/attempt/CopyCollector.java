@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
@@ -38,6 +39,29 @@ final class CopyCollector {
         recordFailure(agent, e);
       }
     }
+  }
+
+  /**
+   * Adds the late acks of an application whose events were lost with their machine. The ledger
+   * serves them only until the attempt is stopped. Returns the last failure, unless an agent
+   * replied.
+   */
+  Optional<FailedCallException> collectRetractions() {
+    FailedCallException failure = null;
+    for (Map.Entry<Endpoint, AttemptStatus> entry : agents.pollStatuses().values().entrySet()) {
+      if (entry.getValue().active()) {
+        try {
+          events.addAll(
+              events.stream().anyMatch(LateFindings::isRetraction)
+                  ? List.of()
+                  : agents.readRetractions(entry.getKey()));
+          return Optional.empty();
+        } catch (FailedCallException e) {
+          failure = e;
+        }
+      }
+    }
+    return Optional.ofNullable(failure);
   }
 
   /** Copies the missing segments, and returns {@code earlier} with what the agents did now. */

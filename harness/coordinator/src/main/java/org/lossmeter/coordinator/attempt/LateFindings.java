@@ -146,7 +146,7 @@ public final class LateFindings {
             .toList();
   }
 
-  private static boolean isRetraction(Event event) {
+  static boolean isRetraction(Event event) {
     return event.details().containsKey(EventKinds.RETRACTION);
   }
 }

@@ -13,7 +13,7 @@ import org.lossmeter.ledger.protocol.Participant;
 /** Asks the nodes whether they have kept their majority. It supersedes no controller. */
 public final class MajorityProbe implements Participant {
   private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final StatusRequest REQUEST =
+  static final StatusRequest REQUEST =
       new StatusRequest(0, null, Long.MIN_VALUE, /* fence= */ false, /* includeProposals= */ false);
 
   private final Network network;

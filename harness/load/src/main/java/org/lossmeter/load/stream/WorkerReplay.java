@@ -80,6 +80,10 @@ public final class WorkerReplay {
     return client;
   }
 
+  public synchronized boolean hasRetraction() {
+    return !retracted.isEmpty() || !formerRetracted.isEmpty();
+  }
+
   /** Applies this stream's retractions of earlier streams' writes to {@code outcomes}. */
   public synchronized void retractFormerOutcomes(Outcomes outcomes) {
     if (!formerRetracted.isEmpty()) {

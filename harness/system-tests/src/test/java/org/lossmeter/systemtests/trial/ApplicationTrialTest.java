@@ -3,14 +3,18 @@ package org.lossmeter.systemtests.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lossmeter.common.EventKinds;
+import org.lossmeter.process.EventLog;
 import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Outcome;
@@ -28,6 +32,15 @@ class ApplicationTrialTest {
       "fault.steps=[{action: link-stall, target: primary, peers: replicas}, {action: wait, duration: 1s},"
           + " {name: fault, action: signal, signal: kill, target: primary}]";
 
+  /** Calls its first write unanswered, stores none, and acknowledges it once a file exists. */
+  private static final String LATE_ACK_SCRIPT =
+      """
+      read request client sequence
+      echo unanswered $client $sequence
+      (until [ -e late-ack.run ]; do sleep 0.1; done; echo acknowledged $client $sequence) &
+      while read request next_client next_sequence; do echo rejected $next_client $next_sequence; done
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -40,7 +53,11 @@ class ApplicationTrialTest {
               stale:
                 command: [cat]
                 read: SELECT 21, 1
+              late:
+                command: [sh, late.sh]
+                read: SELECT 1, 1 WHERE false
             """);
+    Files.writeString(directory.resolve("late.sh"), LATE_ACK_SCRIPT);
   }
 
   /**
@@ -88,6 +105,62 @@ class ApplicationTrialTest {
       assertThat(trial.awaitResult(4).get("reason_details").toString())
           .contains("applications.stale.read returns rows before the load");
     }
+  }
+
+  /** The worker's events are lost as with its machine, and no controller remains. */
+  @Test
+  @Tag("postgresql")
+  void lateAckThatOnlyTheLedgerHasCountsAfterAnAbort() throws Exception {
+    AdapterContractTest.assumeInstalled("postgresql");
+    try (RunningTrial trial =
+        startTrial("postgresql", "late", "fault.count=2", "load.duration=1h", "load.rate=20")) {
+      trial.process.waitUntil(() -> !findFiles(trial, ".*/000001-closed-.*zip").isEmpty());
+      Files.createFile(directory.resolve("late-ack.run"));
+      trial.process.waitUntil(() -> deleteRetractionEvents(trial));
+      trial.process.waitUntil(() -> killControllerUnlessEnded(trial));
+
+      JsonNode result = trial.awaitResult(4);
+
+      assertThat(result.at("/round_findings/0/loss_bounds/upper").asLong())
+          .isGreaterThan(result.at("/round_findings/0/loss_bounds/lower").asLong());
+      assertThat(RecordingReader.read(trial.outputDirectory.resolve("recording")).events())
+          .anyMatch(event -> event.details().containsKey(EventKinds.RETRACTION));
+    }
+  }
+
+  private static boolean deleteRetractionEvents(RunningTrial trial) throws IOException {
+    for (Path file : findFiles(trial, ".*/worker-1/" + EventLog.FILE_NAME)) {
+      if (Files.readString(file).contains(EventKinds.RETRACTION)) {
+        return Files.deleteIfExists(file);
+      }
+    }
+    return false;
+  }
+
+  /** Unlike SIGKILL, SIGUSR1 counts as a crash, and the third one ends the attempt. */
+  private static boolean killControllerUnlessEnded(RunningTrial trial) throws Exception {
+    for (JsonNode entry : trial.readJson("processes.json").get("processes")) {
+      long pid = entry.path("pid").asLong();
+      if (entry.get("name").asText().equals("controller")
+          && trial.process.getHandle().descendants().anyMatch(process -> process.pid() == pid)) {
+        new ProcessBuilder("sh", "-c", "kill -USR1 " + pid).start().waitFor();
+      }
+    }
+    return Files.exists(trial.outputDirectory.resolve("result.json"));
+  }
+
+  /** Unlike a walk, this tolerates the files that the servers delete meanwhile. */
+  private static List<Path> findFiles(RunningTrial trial, String pattern) {
+    return listFiles(trial.outputDirectory.toFile())
+        .filter(file -> file.toString().matches(pattern))
+        .toList();
+  }
+
+  private static Stream<Path> listFiles(File parent) {
+    File[] children = parent.listFiles();
+    return children == null
+        ? Stream.of(parent.toPath())
+        : Stream.of(children).flatMap(ApplicationTrialTest::listFiles);
   }
 
   private RunningTrial startTrial(String type, String application, String... settings)
