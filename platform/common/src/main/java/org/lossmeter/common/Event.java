@@ -3,7 +3,6 @@ package org.lossmeter.common;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /**
  * An observation that may explain a loss. Events never change a count.
@@ -16,7 +15,7 @@ public record Event(String source, String kind, String node, Map<String, String>
   /** The key of the event's time in {@code details}. */
   public static final String MILLIS = "millis";
 
-  private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,18}");
+  private static final int MAX_DIGIT_COUNT = 18;
 
   public Event {
     details = Collections.unmodifiableMap(new TreeMap<>(details));
@@ -25,7 +24,18 @@ public record Event(String source, String kind, String node, Map<String, String>
   /** Returns the detail {@code key}, or {@code defaultValue} if it is missing or no number. */
   public long readNumber(String key, long defaultValue) {
     String text = details.getOrDefault(key, "");
-    return NUMBER.matcher(text).matches() ? Long.parseLong(text) : defaultValue;
+    return isNumber(text) ? Long.parseLong(text) : defaultValue;
+  }
+
+  /** Each round reads the time of every earlier event, and a regular expression is slow. */
+  private static boolean isNumber(String text) {
+    int startIndex = text.startsWith("-") ? 1 : 0;
+    for (int index = startIndex; index < text.length(); index++) {
+      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return text.length() > startIndex && text.length() - startIndex <= MAX_DIGIT_COUNT;
   }
 
   public Event withMillis(long millis) {
@@ -43,12 +53,8 @@ public record Event(String source, String kind, String node, Map<String, String>
   }
 
   public Event withNumber(String key, long value) {
-    String text = Long.toString(value);
-    if (text.equals(details.get(key))) {
-      return this;
-    }
     Map<String, String> changed = new TreeMap<>(details);
-    changed.put(key, text);
+    changed.put(key, Long.toString(value));
     return new Event(source, kind, node, changed);
   }
 

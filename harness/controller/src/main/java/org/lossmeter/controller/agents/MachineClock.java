@@ -78,11 +78,14 @@ final class MachineClock {
    * lost becomes the last millisecond before it.
    */
   Event convertEvent(Event event, Uptime origin) {
-    if (!event.details().containsKey(Event.MILLIS)) {
+    boolean pause = event.kind().equals(EventKinds.AGENT_PAUSED);
+    // Each round converts all earlier events, which a single offset leaves as they are.
+    boolean unchanged = originByStartMillis.size() == 1 && originByStartMillis.containsValue(origin);
+    if ((unchanged && !pause) || !event.details().containsKey(Event.MILLIS)) {
       return event;
     }
     Event converted = event.withMillis(convertMillis(event.readNumber(Event.MILLIS, 0), origin));
-    return event.kind().equals(EventKinds.AGENT_PAUSED)
+    return pause
         ? converted.withNumber(
             EventKinds.PAUSE_START_MILLIS, convertMillis(event.readStartMillis(), origin))
         : converted;
