@@ -141,10 +141,14 @@ public record RoundSchedule(TrialSettings settings) {
     return coverRounds(loadDuration, 1);
   }
 
-  /** Like {@link #coverRounds(Duration)}, for rounds that take {@code slowdown} times as long. */
+  /**
+   * Like {@link #coverRounds(Duration)}, for rounds that take {@code slowdown} times as long
+   * because of their reads and restores. A single round has neither under load.
+   */
   public Duration coverRounds(Duration loadDuration, double slowdown) {
     int count = settings.fault().count();
-    Duration round = Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * slowdown));
+    double factor = count == 1 ? 1 : slowdown;
+    Duration round = Duration.ofNanos(Math.round(estimateRoundDuration().toNanos() * factor));
     // A round's duration includes the steady time before it.
     Duration firstStep =
         count == 1 || settings.fault().at() != null

@@ -76,6 +76,15 @@ class RoundScheduleTest {
     assertThat(schedule.estimateWriteCount() / 60_000).isBetween(minSeconds, minSeconds + 40);
   }
 
+  @Test
+  void slowReadsDoNotProlongASingleRound() {
+    RoundSchedule schedule =
+        new RoundSchedule(loadOverrides("fault.type=split-brain", "fault.duration=1h"));
+
+    assertThat(schedule.coverRounds(Duration.ZERO, 2))
+        .isEqualTo(schedule.coverRounds(Duration.ZERO));
+  }
+
   /** The load has run for 50 s at 1,000 writes/s. */
   @ParameterizedTest
   @CsvSource({

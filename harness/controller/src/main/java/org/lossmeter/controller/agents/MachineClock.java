@@ -80,7 +80,8 @@ final class MachineClock {
   Event convertEvent(Event event, Uptime origin) {
     boolean pause = event.kind().equals(EventKinds.AGENT_PAUSED);
     // Each round converts all earlier events, which a single offset leaves as they are.
-    boolean unchanged = originByStartMillis.size() == 1 && originByStartMillis.containsValue(origin);
+    boolean unchanged =
+        originByStartMillis.size() == 1 && originByStartMillis.containsValue(origin);
     if ((unchanged && !pause) || !event.details().containsKey(Event.MILLIS)) {
       return event;
     }
