@@ -13,6 +13,7 @@ A tester (a model) then found that the remaining settings were offered as a whol
 
 The report filters the overrides, and the diagnosis keeps them, so stored results are unchanged.
 
-**Not fixed.** A report has no access to the user's files. If an async server keeps its data on a tmpfs, the rerun with semi-sync is still refused, with a message that names that line.
+**Data on a tmpfs.** If an async server keeps its data on a tmpfs, the rerun with semi-sync was refused too. That refusal is right, because the fix alone would leave such a cluster unsafe, but a report has no access to the user's files.
+Each adapter now records the tmpfs as a missing input, and one check refuses it if commits wait for a replica. The fix then begins with moving that data, and has no command until the files have changed.
 
 **Test.** `FixTest`, the `skip-log-bin` cases of `SuggestedFixTest`, and one of `MysqlInspectionTest`. The case `redis-blank-primary` left `benchmarks/pasted_fixes.py`, because its only fix was another tool.

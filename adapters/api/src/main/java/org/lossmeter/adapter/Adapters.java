@@ -11,11 +11,13 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lossmeter.common.AdapterJars;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.Application;
 import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.ClusterSteps;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.DatabaseType;
@@ -125,6 +127,15 @@ public final class Adapters {
     ConfigurationInspection inspection =
         inspectServers(adapter, settings, configuration)
             .withUpgradeVersion(new ServerVersions(settings, configuration).queryUpgradeVersion());
+    if (inspection.replication().mode() != ReplicationMode.ASYNC) {
+      // The trial would be safer than the user's servers.
+      UsageException.throwIfAny(
+          inspection.missingInputs().stream()
+              .filter(input -> input.setting().equals(MissingInput.TMPFS))
+              .map(MissingInput::description)
+              .distinct()
+              .toList());
+    }
     return findFailoverTool(settings) instanceof LocalTool tool
         ? inspection.withTool(tool.inspectDefinition(settings, configuration))
         : inspection;

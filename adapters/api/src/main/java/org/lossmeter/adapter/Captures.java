@@ -74,19 +74,13 @@ public final class Captures {
       ClusterCapture capture, ConfigurationInspection inspection) {
     if (inspection.replication().mode() != ReplicationMode.ASYNC) {
       UsageException.throwIfAny(
-          Stream.concat(
-                  capture.outsidePeers().stream()
-                      .filter(ClusterCapture.Peer::confirmsCommits)
-                      .map(
-                          peer ->
-                              peer.description()
-                                  + " confirms commits that no captured replica may have."
-                                  + " Capture it as a node if it can be promoted, or else stop it from confirming commits"),
-                  capture.tmpfsSettings().stream()
-                      .map(
-                          setting ->
-                              setting
-                                  + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk"))
+          capture.outsidePeers().stream()
+              .filter(ClusterCapture.Peer::confirmsCommits)
+              .map(
+                  peer ->
+                      peer.description()
+                          + " confirms commits that no captured replica may have."
+                          + " Capture it as a node if it can be promoted, or else stop it from confirming commits")
               .map(text -> "a trial cannot reproduce the capture: " + text)
               .toList());
     }
@@ -111,13 +105,15 @@ public final class Captures {
                   .formatted(capture.formatDate(), capture.captureVersion()),
               "a new capture, taken with this release"));
     }
-    return capture.unreproduced().stream()
-        .map(
-            text ->
-                new MissingInput(
-                    "capture",
-                    "A trial does not reproduce that " + text + ".",
-                    "a new capture, taken after that is corrected"));
+    return Stream.concat(
+        capture.tmpfsSettings().stream().map(MissingInput::createForTmpfs),
+        capture.unreproduced().stream()
+            .map(
+                text ->
+                    new MissingInput(
+                        "capture",
+                        "A trial does not reproduce that " + text + ".",
+                        "a new capture, taken after that is corrected")));
   }
 
   private static ClusterCapturer findCapturer(String type) {

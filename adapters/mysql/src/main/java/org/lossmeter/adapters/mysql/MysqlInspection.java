@@ -66,6 +66,10 @@ final class MysqlInspection {
     SemiSyncRules rules = SemiSyncRules.of(settings, variables, nodes.get(0));
     List<MissingInput> missingInputs =
         new ArrayList<>(listMissingInputs(settings, server, optionsByFiles.keySet()));
+    nodes.stream()
+        .flatMap(node -> options.apply(node).tmpfsInputs().stream())
+        .distinct()
+        .forEach(missingInputs::add);
     ClusterCapture capture = machine.findCapture(settings).orElse(null);
     if (capture != null) {
       CaptureInspection inspection = new CaptureInspection(settings, machine, capture);

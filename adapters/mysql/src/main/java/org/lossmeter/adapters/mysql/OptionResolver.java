@@ -96,7 +96,8 @@ final class OptionResolver {
             && ServerOption.findLast(fileOptions, "offline_mode")
                 .filter(option -> option.value() == null || ServerVariables.isOn(option.value()))
                 .isEmpty(),
-        resolver.changes);
+        resolver.changes,
+        unsafeOptions.listTmpfsInputs());
   }
 
   private Map<String, String> selectUserValues(ServerVariables variables) {

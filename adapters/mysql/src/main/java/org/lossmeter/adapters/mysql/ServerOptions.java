@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.ServerSizes;
 
@@ -23,7 +24,8 @@ record ServerOptions(
     ServerVariables variables,
     Map<String, String> userValues,
     boolean restartsWritable,
-    List<SettingChange> changes) {
+    List<SettingChange> changes,
+    List<MissingInput> tmpfsInputs) {
   /** The largest timeout that MySQL accepts, about 49 days. */
   static final long MAX_FALLBACK_MILLIS = 0xFFFF_FFFFL;
 

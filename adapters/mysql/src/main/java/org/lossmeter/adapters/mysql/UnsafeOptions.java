@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 
 /**
  * The options of a semi-sync server that lose writes, and that a trial would have to replace with
@@ -37,12 +38,16 @@ record UnsafeOptions(List<ServerOption> fileOptions, ServerVariables configured)
           configured.describeVariable("default_storage_engine")
               + ", but a trial measures only InnoDB tables; if yours are such, set database.settings.default_storage_engine to InnoDB");
     }
-    for (String name : DATA_PATH_NAMES) {
-      ServerOption.findLast(fileOptions, name)
-          .ifPresent(
-              option ->
-                  ServerFaults.refuseTmpfsPath(option.toString(), String.valueOf(option.value())));
-    }
+  }
+
+  List<MissingInput> listTmpfsInputs() {
+    return DATA_PATH_NAMES.stream()
+        .flatMap(name -> ServerOption.findLast(fileOptions, name).stream())
+        .flatMap(
+            option ->
+                ServerFaults.findTmpfsInput(option.toString(), String.valueOf(option.value()))
+                    .stream())
+        .toList();
   }
 
   /** Throws if only some of {@code nodes} enable the binary log, which every primary needs. */

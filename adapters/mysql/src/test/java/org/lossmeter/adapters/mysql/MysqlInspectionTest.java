@@ -22,6 +22,7 @@ import org.lossmeter.adapters.server.ServerPrograms;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.observation.ConfigurationObservation;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.recording.observation.SettingChange;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ReplicationSettings;
@@ -656,6 +657,15 @@ class MysqlInspectionTest {
         + replication.formatFallbackTimeout()
         + " "
         + replication.ackPoint().getLabel();
+  }
+
+  @Test
+  void asyncFilesOnATmpfsRunAndNameIt() throws IOException {
+    assertThat(inspectFile("mariadb", "datadir=/dev/shm/data").missingInputs())
+        .singleElement()
+        .extracting(MissingInput::description)
+        .asString()
+        .contains("datadir is on a tmpfs");
   }
 
   private ConfigurationInspection inspectFile(String type, String lines, String... overrides)

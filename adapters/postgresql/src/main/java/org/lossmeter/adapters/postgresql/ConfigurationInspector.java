@@ -7,6 +7,7 @@ import static org.lossmeter.adapters.postgresql.ServerParameters.SYNCHRONOUS_COM
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.lossmeter.adapter.ConfigurationInspection;
 import org.lossmeter.adapters.configuration.DirectReplication;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.TrialSettings;
 
@@ -64,9 +66,6 @@ record ConfigurationInspector(
     checkUpstreams();
     checkAccessRules();
     ServerConfiguration weakest = Collections.min(servers, ServerConfiguration.DURABILITY_ORDER);
-    if (weakest.countAwaitedStandbys() > 0) {
-      nodes.forEach(node -> checkDataDirectory(node.user));
-    }
     NodeConfiguration weakestNode = nodes.get(servers.indexOf(weakest));
     boolean uniform =
         servers.stream()
@@ -80,9 +79,11 @@ record ConfigurationInspector(
                     Collectors.toMap(node -> node.name, NodeConfiguration::describeConfiguration)),
             patroni == null ? null : Duration.ofSeconds(patroni.ttlSeconds()))
         .withMissingInputs(
-            Stream.concat(
+            Stream.of(
                     new MissingInputs(settings, machine, nodes).listInputs().stream(),
-                    CaptureInspection.listMissingInputs(settings, machine, server, nodes).stream())
+                    CaptureInspection.listMissingInputs(settings, machine, server, nodes).stream(),
+                    nodes.stream().flatMap(node -> listTmpfsInputs(node.user).stream()).distinct())
+                .flatMap(inputs -> inputs)
                 .toList());
   }
 
@@ -158,18 +159,22 @@ record ConfigurationInspector(
     }
   }
 
-  private static void checkDataDirectory(UserConfiguration user) {
+  private static List<MissingInput> listTmpfsInputs(UserConfiguration user) {
+    List<MissingInput> inputs = new ArrayList<>();
     user.findParameter("data_directory")
-        .ifPresent(
+        .flatMap(
             parameter ->
-                ServerFaults.refuseTmpfsPath(
-                    parameter.location() + ": data_directory", parameter.value()));
+                ServerFaults.findTmpfsInput(
+                    parameter.location() + ": data_directory", parameter.value()))
+        .ifPresent(inputs::add);
     PatroniFile patroni = user.patroni();
     if (patroni != null) {
       String pointer = "/postgresql/data_dir";
-      ServerFaults.refuseTmpfsPath(
-          patroni.getLocation(pointer) + ": data_dir", patroni.content().at(pointer).asText());
+      ServerFaults.findTmpfsInput(
+              patroni.getLocation(pointer) + ": data_dir", patroni.content().at(pointer).asText())
+          .ifPresent(inputs::add);
     }
+    return inputs;
   }
 
   /** Patroni writes its own {@code primary_conninfo}. */

@@ -105,8 +105,6 @@ class ConfigurationInspectorTest {
       a.yml | tags: {replicatefrom: pg-b};name: pg-b | cascading replication is not supported
       a.yml | tags: {nostream: true} | nostream is not supported
       a.yml | bootstrap: {dcs: {pause: true}} | pause is not supported
-      a.conf | synchronous_standby_names = '*';data_directory = '/dev/shm/hunter2' | line 2: data_directory is on a tmpfs
-      a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: /run/hunter2} | line 2: data_dir is on a tmpfs
       a.conf | wal_level = minimal | allows no standby
       a.conf | synchronous_standby_names = 'ANY 4 (*)' | no commit would return
       a.conf | synchronous_standby_names = 'ANY 2 (a)' | no commit would return
@@ -130,6 +128,29 @@ class ConfigurationInspectorTest {
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(expectedMessage)
         .satisfies(error -> assertThat(error + " " + error.getCause()).doesNotContain("hunter2"));
+  }
+
+  /** {@code Adapters} refuses such an input unless the replication is async. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          a.conf | synchronous_standby_names = '*';data_directory = '/dev/shm/hunter2' | line 2: data_directory is on a tmpfs
+          a.yml | bootstrap: {dcs: {synchronous_mode: on}};postgresql: {data_dir: /run/hunter2} | line 2: data_dir is on a tmpfs
+          """)
+  void namesATmpfsWithoutQuotingItsPath(String file, String content, String expectedMessage)
+      throws IOException {
+    ConfigurationInspection inspection = inspectFile(file, content);
+
+    assertThat(inspection.replication().mode()).isNotEqualTo(ReplicationMode.ASYNC);
+    assertThat(inspection.missingInputs())
+        .filteredOn(input -> input.setting().equals(MissingInput.TMPFS))
+        .singleElement()
+        .asString()
+        .contains(expectedMessage)
+        .doesNotContain("hunter2");
   }
 
   @Test

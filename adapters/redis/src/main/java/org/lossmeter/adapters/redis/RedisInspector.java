@@ -59,6 +59,14 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
       Map<String, String> parameters = Objects.requireNonNull(resolved.get(probe));
       RedisConfiguration configuration = new RedisConfiguration(new TreeMap<>(parameters));
       refuseUnsupported(lines, configuration);
+      if (configuration.getValue(RedisConfiguration.APPEND_ONLY).equals("yes")) {
+        lines
+            .findLastUserLine("dir")
+            .flatMap(
+                line -> ServerFaults.findTmpfsInput(line.location() + ": dir", line.getValue()))
+            .filter(input -> !missingInputs.contains(input))
+            .ifPresent(missingInputs::add);
+      }
       String unsynced = configuration.findUnsyncedParameter(settings);
       if (unsynced != null) {
         unsyncedOrigin = describeOrigin(lines, unsynced, configuration);
@@ -197,13 +205,6 @@ record RedisInspector(TrialSettings settings, LocalConfiguration machine) {
     Optional<RedisLine> cluster = lines.findLastUserLine("cluster-enabled");
     if (cluster.isPresent() && cluster.get().getValue().equalsIgnoreCase("yes")) {
       throw cluster.get().createError("cluster-enabled is yes, but Redis Cluster is not supported");
-    }
-    if (configuration.getValue(RedisConfiguration.APPEND_ONLY).equals("yes")
-        && settings.replication().countAwaitedReplicas(settings.database().nodes()) > 0) {
-      lines
-          .findLastUserLine("dir")
-          .ifPresent(
-              line -> ServerFaults.refuseTmpfsPath(line.location() + ": dir", line.getValue()));
     }
     SettingConflict conflict = configuration.findUnsupportedParameter(settings);
     if (conflict != null) {

@@ -6,11 +6,13 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.Role;
@@ -83,15 +85,9 @@ public final class ServerFaults {
     }
   }
 
-  /**
-   * Throws a {@link UsageException} that names {@code setting} if its {@code path} is on a tmpfs.
-   */
-  public static void refuseTmpfsPath(String setting, String path) {
-    if (isTmpfsPath(path)) {
-      throw new UsageException(
-          setting
-              + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk");
-    }
+  /** Returns an input that names {@code setting} if its {@code path} is on a tmpfs. */
+  public static Optional<MissingInput> findTmpfsInput(String setting, String path) {
+    return isTmpfsPath(path) ? Optional.of(MissingInput.createForTmpfs(setting)) : Optional.empty();
   }
 
   /**

@@ -11,8 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param remedy what a yes needs; null if a capture or a statement in {@code setting} answers it
  */
 public record MissingInput(String setting, String description, @Nullable String remedy) {
+  /** The {@code setting} of data on a tmpfs, which no key can state. */
+  public static final String TMPFS = "tmpfs";
+
   public MissingInput(String setting, String description) {
     this(setting, description, null);
+  }
+
+  /** {@code path} names the setting that puts a server's data on a tmpfs. */
+  public static MissingInput createForTmpfs(String path) {
+    return new MissingInput(
+        TMPFS,
+        path + " is on a tmpfs, which a power cut erases, but a trial keeps its files on disk.",
+        "that data on a disk");
   }
 
   /** Returns what a yes needs, as a noun phrase. */

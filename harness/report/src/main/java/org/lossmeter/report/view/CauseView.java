@@ -60,6 +60,9 @@ public record CauseView(Diagnosis.Explanation explanation) {
     List<Paragraph> paragraphs = new ArrayList<>(List.of(Paragraph.of("Extent", extent)));
     paragraphs.addAll(listParagraphs());
     paragraphs.add(Paragraph.of("Settings", fix.describeSettings()));
+    if (!fix.prerequisites().isEmpty()) {
+      return paragraphs;
+    }
     boolean hasFix = !fix.overrides().isEmpty();
     paragraphs.add(
         new Paragraph(Paragraph.Kind.COMMAND, hasFix ? "Test the fix" : "Reproduce", reproduction));

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.recording.cause.LossCause;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.report.campaign.RecordedSettings;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.settings.SettingsLoader;
@@ -22,8 +23,10 @@ import org.lossmeter.settings.topology.ManagerType;
  * @param overrides {@code KEY=VALUE} trial settings; none if the remedies are only practices
  * @param type decides the syntax of a server setting
  * @param complete false if a cause needs a setting that does not apply to the trial
+ * @param prerequisites the sentences about what the user must change before a trial accepts it
  */
-record Fix(List<String> overrides, DatabaseType type, boolean complete) {
+record Fix(
+    List<String> overrides, DatabaseType type, boolean complete, List<String> prerequisites) {
   /** The choice of lossmeter's own failover manager, and the settings that only it obeys. */
   private static final Pattern ELECTION_SETTING =
       Pattern.compile(
@@ -40,7 +43,10 @@ record Fix(List<String> overrides, DatabaseType type, boolean complete) {
    * Omits the overrides that the user already requested in the recorded {@code trialSettings}, and
    * those that do not apply to that trial.
    */
-  static Fix of(List<Diagnosis.Explanation> explanations, JsonNode trialSettings) {
+  static Fix of(
+      List<Diagnosis.Explanation> explanations,
+      JsonNode trialSettings,
+      List<MissingInput> missingInputs) {
     JsonNode requested = trialSettings.at("/replication/requested");
     Map<String, String> settings =
         RecordedSettings.flattenSettings(
@@ -59,7 +65,20 @@ record Fix(List<String> overrides, DatabaseType type, boolean complete) {
     return new Fix(
         applicable,
         DatabaseType.resolveType(trialSettings.at("/database/type").asText()),
-        applicable.size() == needed.size());
+        applicable.size() == needed.size(),
+        listPrerequisites(applicable, missingInputs));
+  }
+
+  /** A trial whose commits wait for a replica refuses data on a tmpfs. */
+  private static List<String> listPrerequisites(
+      List<String> overrides, List<MissingInput> missingInputs) {
+    boolean changesMode =
+        overrides.stream().anyMatch(override -> override.startsWith("replication.mode="));
+    return missingInputs.stream()
+        .filter(input -> changesMode && input.setting().equals(MissingInput.TMPFS))
+        .map(MissingInput::description)
+        .distinct()
+        .toList();
   }
 
   /**
@@ -109,6 +128,10 @@ record Fix(List<String> overrides, DatabaseType type, boolean complete) {
       }
     }
     return Phrases.joinSentences(
+        prerequisites.isEmpty()
+            ? ""
+            : String.join(" ", prerequisites)
+                + " First move that data to a disk, and run the trial with the changed files to test this fix.",
         serverValues.isEmpty() ? "" : type.describeFix(serverValues),
         others.toString(),
         complete

@@ -72,7 +72,7 @@ record ProfileCauses(ProfileView view, Map<String, JsonNode> settingsByDigest) {
   }
 
   private Fix createFix() {
-    return Fix.of(listExplanations(), view.getSettings());
+    return Fix.of(listExplanations(), view.getSettings(), view.getServers().missingInputs());
   }
 
   private Block createBlock(List<Loss> losses, List<ProfileView> views) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.recording.LossBounds;
 import org.lossmeter.recording.Outcome;
@@ -164,7 +165,14 @@ public record TrialView(TrialResult result) {
       return List.of();
     }
     List<Diagnosis.Explanation> explanations = result.diagnosis().explanations();
-    Fix fix = Fix.of(explanations, trial.settings());
+    Fix fix =
+        Fix.of(
+            explanations,
+            trial.settings(),
+            Stream.ofNullable(trial.observations())
+                .flatMap(observations -> observations.servers().stream())
+                .flatMap(server -> server.missingInputs().stream())
+                .toList());
     String command =
         createRerunCommand()
             .map(rerun -> AutoRate.wasMeasured(trial) ? rerun.selectAutoRate() : rerun)

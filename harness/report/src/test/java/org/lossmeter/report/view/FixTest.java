@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.cause.LossCause;
 import org.lossmeter.recording.cause.LossMechanism;
+import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.result.Diagnosis;
 import org.lossmeter.settings.SettingsLoader;
 
@@ -38,17 +39,35 @@ class FixTest {
     JsonNode settings = recordSettings(3);
     ((ObjectNode) settings.get("failover")).put("manager", manager);
 
-    assertThat(Fix.of(EXPLANATIONS, settings).overrides()).containsExactly(CLOSE);
+    assertThat(Fix.of(EXPLANATIONS, settings, List.of()).overrides()).containsExactly(CLOSE);
   }
 
   /** Two nodes have no quorum once the primary is dead, so a trial would refuse its fault. */
   @ParameterizedTest
   @CsvSource({"2, false", "3, true"})
   void omitsASettingThatTheTrialWouldRefuse(int nodeCount, boolean expectedQuorum) {
-    List<String> overrides = Fix.of(EXPLANATIONS, recordSettings(nodeCount)).overrides();
+    List<String> overrides = Fix.of(EXPLANATIONS, recordSettings(nodeCount), List.of()).overrides();
 
     assertThat(overrides.contains(QUORUM)).isEqualTo(expectedQuorum);
     assertThat(overrides).contains(CLOSE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"replication.mode=sync, true", CLOSE + ", false"})
+  void dataOnATmpfsPrecedesAFixThatAwaitsAReplica(String override, boolean expectedPrerequisite) {
+    Diagnosis.Explanation explanation =
+        new Diagnosis.Explanation(
+            List.of(LossCause.of(LossMechanism.NO_QUORUM, "", "", "", override)), List.of(1), 5);
+    Fix fix =
+        Fix.of(
+            List.of(explanation),
+            recordSettings(3),
+            List.of(MissingInput.createForTmpfs("my.cnf, line 2: datadir")));
+
+    String text = new CauseView(explanation).listParagraphs("", fix, "", "the rerun").toString();
+
+    assertThat(text.contains("datadir is on a tmpfs")).isEqualTo(expectedPrerequisite);
+    assertThat(text.contains("the rerun")).isEqualTo(!expectedPrerequisite);
   }
 
   private static JsonNode recordSettings(int nodeCount) {
@@ -64,7 +83,10 @@ class FixTest {
     JsonNode settings = recordSettings(3);
     ((ObjectNode) settings.get("failover")).put("manager", manager);
 
-    assertThat(Fix.of(EXPLANATIONS, settings).describeSettings().contains("Loss can remain"))
+    assertThat(
+            Fix.of(EXPLANATIONS, settings, List.of())
+                .describeSettings()
+                .contains("Loss can remain"))
         .isEqualTo(expected);
   }
 }
