@@ -480,6 +480,17 @@ class DiagnosisTest {
     assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"link-delay, no_quorum", "link-limit, no_quorum", "link-stall, ''"})
+  void slowReplicaIsAheadOfOneThatWasCutOff(String otherAction, String expected) {
+    failOver(12_000, "first");
+    addStep("link-stall", OLD, NEW);
+    addStep(otherAction, OLD, OTHER);
+    roles.add(RoleObservation.ofRole(12_100, OTHER, NodeRole.UNREACHABLE));
+
+    assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
+  }
+
   @Test
   void findsLostSiteOnlyIfTheSuccessorIsInAnotherOne() {
     failOver(13_000, "second");

@@ -111,10 +111,7 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
     return round
         .streamPeers(node)
         .filter(this::wasUnreachable)
-        .filter(
-            peer ->
-                !round.wasBehind(node, peer, successor.millis())
-                    && round.wasBehind(node, successor.node(), successor.millis()))
+        .filter(this::wasAheadOfSuccessor)
         .findFirst()
         .map(
             peer ->
@@ -129,14 +126,12 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
 
   /** Another failover tool records no positions, and may skip a replica that has just returned. */
   private Optional<LossCause> findSkippedReplica() {
-    if (round.hasBuiltinManager()
-        || round.isPromotedByOperator(successor)
-        || !round.wasBehind(node, successor.node(), successor.millis())) {
+    if (round.hasBuiltinManager() || round.isPromotedByOperator(successor)) {
       return Optional.empty();
     }
     return round
         .streamPeers(node)
-        .filter(peer -> !round.wasBehind(node, peer, successor.millis()))
+        .filter(this::wasAheadOfSuccessor)
         .filter(peer -> round.findRestart(peer, successor.millis()).isPresent())
         .findFirst()
         .map(
@@ -176,6 +171,10 @@ record DiscardedCopies(RoundFacts round, String node, RoleObservation successor)
                     "The replica beside the primary confirmed the writes before they reached the other site.",
                     "Make commits wait for a replica in another site, which adds a round trip to each. Otherwise, promote no node until the lost site has returned.",
                     listQuorumOverrides(round)));
+  }
+
+  private boolean wasAheadOfSuccessor(String peer) {
+    return round.wasAhead(node, peer, successor.node(), successor.millis());
   }
 
   private boolean wasUnreachable(String peer) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -269,6 +270,25 @@ public record RoundFacts(
     return isUnreachable(replica, lastAckMillis - RECENT_MILLIS)
         || streamLinkSteps(primary, replica, lastAckMillis)
             .anyMatch(step -> step.lastsBeyond(lastAckMillis - RECENT_MILLIS));
+  }
+
+  /**
+   * Returns whether {@code peer} had writes of {@code primary} that {@code replica} lacked. If acks
+   * wait for a replica, a slow one still has all that were acknowledged while the other was cut
+   * off.
+   */
+  boolean wasAhead(String primary, String peer, String replica, long untilMillis) {
+    if (!wasBehind(primary, peer, untilMillis)) {
+      return wasBehind(primary, replica, untilMillis);
+    }
+    long lastAckMillis = acks.findLastAck(primary, 0, untilMillis).orElse(untilMillis);
+    Predicate<String> wasCutOff =
+        node ->
+            isUnreachable(node, lastAckMillis - RECENT_MILLIS)
+                || isLinkCut(primary, node, lastAckMillis);
+    return !readSetting("replication.mode").equals("async")
+        && wasCutOff.test(replica)
+        && !wasCutOff.test(peer);
   }
 
   boolean isPromotedByOperator(RoleObservation promotion) {
