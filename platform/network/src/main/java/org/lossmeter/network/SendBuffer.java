@@ -10,6 +10,10 @@ public final class SendBuffer {
   private byte[] array = new byte[INITIAL_BYTES];
   private int length;
 
+  public int getCapacity() {
+    return array.length;
+  }
+
   public int getLength() {
     return length;
   }

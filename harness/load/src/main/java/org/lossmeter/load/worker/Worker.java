@@ -193,7 +193,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         TickInterval.computeInterval(
                 context.getPlan().settings(), writeClient.getGroupCommitInterval())
             .toNanos();
-    Runnable tick = worker::handleTick;
+    Runnable tick =
+        new TickFilter(
+            worker::handleTick, () -> System.nanoTime() - worker.originNanos, intervalNanos);
     long delayNanos = Math.floorMod(worker.originNanos - System.nanoTime(), intervalNanos);
     loop.scheduleAtFixedRate(tick, delayNanos, intervalNanos, TimeUnit.NANOSECONDS)
         .addListener(
