@@ -13,11 +13,6 @@ public interface WriteConnection {
   /** Starts to transmit the queued writes. Does not block. */
   void flush();
 
-  /** Reads the objects that a write needs. The result has no meaning. */
-  default int prefetchFields() {
-    return 0;
-  }
-
   /**
    * Returns an upper bound on how many of the newest writes have not reached the socket. A {@code
    * before} marker excludes them. The default excludes every write without a reply, which is always

@@ -64,10 +64,6 @@ public abstract class DirectHandler extends ChannelInboundHandlerAdapter
     return requireNonNull(context);
   }
 
-  protected final int prefetchSocket() {
-    return socket == null ? 0 : socket.prefetchFields();
-  }
-
   protected final boolean isChannelWritable() {
     return (socket != null && socket.isBypassAllowed()) || getContext().channel().isWritable();
   }

@@ -1,6 +1,5 @@
 package org.lossmeter.network;
 
-import org.lossmeter.network.channel.Channels;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -34,7 +33,6 @@ public final class Listeners {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptLimit())
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .option(Channels.TCP_CONGESTION, Channels.encodeReno())
             .childHandler(initializer)
             .bind(host, port)
             .awaitUninterruptibly();

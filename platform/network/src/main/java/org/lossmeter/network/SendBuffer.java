@@ -10,10 +10,6 @@ public final class SendBuffer {
   private byte[] array = new byte[INITIAL_BYTES];
   private int length;
 
-  public int getCapacity() {
-    return array.length;
-  }
-
   public int getLength() {
     return length;
   }

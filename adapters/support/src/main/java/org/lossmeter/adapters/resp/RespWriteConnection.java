@@ -120,11 +120,6 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   }
 
   @Override
-  public int prefetchFields() {
-    return output.getCapacity() + keyPrefix.length + confirmationRequest.length + prefetchSocket();
-  }
-
-  @Override
   public boolean isWritable() {
     boolean groupFull = groupSize > 0 && output.getLength() >= MAX_GROUP_BYTES;
     return !closed && !demoted && !groupFull && isChannelWritable();

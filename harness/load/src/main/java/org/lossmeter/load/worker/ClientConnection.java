@@ -99,10 +99,6 @@ final class ClientConnection implements WriteListener {
     return window.hasRoom(inFlight.size()) && isWritable() && !isThrottled() && !isStalled();
   }
 
-  int prefetchFields() {
-    return connection == null ? 0 : inFlight.capacity() + connection.prefetchFields();
-  }
-
   boolean isThrottled() {
     return connection != null && connection.isThrottled();
   }

@@ -42,11 +42,6 @@ final class LoadGenerator {
   private final MarkFile markFile;
   private final ConnectionPool pool;
   private final List<ClientConnection> unflushed = new ArrayList<>();
-  private final int[] drawnClients = new int[64];
-
-  /** Keeps the compiler from removing the loads of {@link #drawClients}. */
-  int prefetchSum;
-
   private RateSchedule schedule = RateSchedule.UNCHANGED;
   private long elapsedMicros;
   private long scheduledBeforeJoinCount;
@@ -127,14 +122,10 @@ final class LoadGenerator {
     lateCount += firstSlot - scheduledCount;
     long previousUnreservedCount = unreservedCount;
     for (long slot = firstSlot; slot < dueCount; slot++) {
-      int drawIndex = (int) ((slot - firstSlot) % drawnClients.length);
-      if (drawIndex == 0) {
-        drawClients((int) Math.min(drawnClients.length, dueCount - slot));
-      }
       if (getSentCount() - resolvedCount >= MAX_WRITES_IN_FLIGHT) {
         backpressureCount++;
       } else if (ledgerWritable) {
-        offerSlot(drawnClients[drawIndex], nowMicros);
+        offerSlot(clientSampler.sample(), nowMicros);
       } else {
         unreservedCount++;
       }
@@ -179,19 +170,6 @@ final class LoadGenerator {
       }
     }
     flushConnections();
-  }
-
-  /** The second loop is short, so that the CPU overlaps its cache misses. */
-  private void drawClients(int count) {
-    for (int index = 0; index < count; index++) {
-      drawnClients[index] = clientSampler.sample();
-    }
-    int sum = 0;
-    for (int index = 0; index < count; index++) {
-      ClientConnection connection = pool.findConnection(drawnClients[index]);
-      sum += connection == null ? 0 : connection.prefetchFields();
-    }
-    prefetchSum = sum;
   }
 
   private void flushConnections() {

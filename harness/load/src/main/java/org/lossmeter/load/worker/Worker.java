@@ -193,9 +193,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         TickInterval.computeInterval(
                 context.getPlan().settings(), writeClient.getGroupCommitInterval())
             .toNanos();
-    Runnable tick =
-        new TickFilter(
-            worker::handleTick, () -> System.nanoTime() - worker.originNanos, intervalNanos);
+    Runnable tick = worker::handleTick;
     long delayNanos = Math.floorMod(worker.originNanos - System.nanoTime(), intervalNanos);
     loop.scheduleAtFixedRate(tick, delayNanos, intervalNanos, TimeUnit.NANOSECONDS)
         .addListener(

@@ -1,7 +1,5 @@
 package org.lossmeter.network.channel;
 
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.nio.ByteBuffer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,14 +19,7 @@ import org.lossmeter.network.EventLoops;
 public final class Channels {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
-  public static final RawUnixChannelOption TCP_CONGESTION =
-      new RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4);
-
   private Channels() {}
-
-  public static ByteBuffer encodeReno() {
-    return ByteBuffer.wrap(new byte[] {'r', 'e', 'n', 'o'});
-  }
 
   /** Connects to {@code target}; {@code initializer} runs on {@code loop} before the connect. */
   public static ChannelFuture connect(
@@ -38,7 +29,6 @@ public final class Channels {
         .channel(EventLoops.getSocketChannelClass())
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .option(TCP_CONGESTION, encodeReno())
         .handler(createInitializer(initializer))
         .connect(new InetSocketAddress(target.host(), target.port()));
   }

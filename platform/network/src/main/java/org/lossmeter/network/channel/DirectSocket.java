@@ -119,10 +119,6 @@ public final class DirectSocket implements EpollIoHandle, IoRegistration {
     return bypassConfirmed && socket.isOpen();
   }
 
-  public int prefetchFields() {
-    return socket.intValue() + (sendCondition instanceof Runnable ? 1 : 0);
-  }
-
   /** Returns how many bytes the socket took. The caller writes the others to the pipeline. */
   public int trySend(byte[] bytes, int length) {
     int sentLength = 0;
