@@ -165,6 +165,9 @@ public final class Deployment {
     }
     checkProcessStates();
     ClassArchive.startPendingDump();
+    if (processes.values().stream().anyMatch(process -> process.getRole() != Role.LEDGER)) {
+      ClassArchive.scheduleEndOfTraining();
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -49,6 +50,9 @@ public final class ClassArchive {
   private static final AtomicBoolean DUMP_STARTED = new AtomicBoolean();
   private static final long EXIT_TIMEOUT_SECONDS = 30;
 
+  /** Covers several rounds, and the starts of the machine's other trials. */
+  private static final Duration MAX_TRAINING_DURATION = Duration.ofMinutes(3);
+
   private static @Nullable Process dumpProcess;
   private static boolean dumpStopped;
 
@@ -68,6 +72,14 @@ public final class ClassArchive {
     return training
         ? List.of("-XX:DumpLoadedClassList=" + LIST_DIRECTORY.resolve(UUID.randomUUID() + ".list"))
         : List.of();
+  }
+
+  /** Keeps a long first trial from restarting its nodes without the archive until it ends. */
+  public static void scheduleEndOfTraining() {
+    if (!Files.exists(CLASS_LIST_FILE)) {
+      BlockingTasks.scheduleTask(
+          "creating the class list", MAX_TRAINING_DURATION, ClassArchive::finishTraining);
+    }
   }
 
   /** Merges the lists of the processes started so far, and starts the dump. */
