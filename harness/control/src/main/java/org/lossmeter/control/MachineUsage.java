@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * agent may run.
  *
  * @param busyTicks includes the time that a hypervisor withheld
+ * @param quota null if the agent has none
  */
-public record MachineUsage(long busyTicks, long idleTicks, long availableMemoryBytes) {
+public record MachineUsage(
+    long busyTicks, long idleTicks, long availableMemoryBytes, @Nullable CpuQuota quota) {
   /** The columns of /proc/stat after these repeat time that the earlier ones include. */
   private static final int TIME_COLUMN_COUNT = 8;
 
@@ -24,14 +26,16 @@ public record MachineUsage(long busyTicks, long idleTicks, long availableMemoryB
   /** Returns null if the kernel does not provide the figures. */
   static @Nullable MachineUsage measure() {
     try {
-      return parse(readLines("self/status"), readLines("stat"), readLines("meminfo"));
+      return parse(
+          readLines("self/status"), readLines("stat"), readLines("meminfo"), CpuQuota.measure());
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
       return null;
     }
   }
 
   /** Parses the lines of /proc/self/status, /proc/stat and /proc/meminfo. */
-  static MachineUsage parse(List<String> status, List<String> stat, List<String> meminfo) {
+  static MachineUsage parse(
+      List<String> status, List<String> stat, List<String> meminfo, @Nullable CpuQuota quota) {
     BitSet cores = parseCoreList(getValue(status, "Cpus_allowed_list:"));
     long busyTicks = 0;
     long idleTicks = 0;
@@ -51,7 +55,7 @@ public record MachineUsage(long busyTicks, long idleTicks, long availableMemoryB
       }
     }
     long availableKibibytes = Long.parseLong(getValue(meminfo, "MemAvailable:").replace(" kB", ""));
-    return new MachineUsage(busyTicks, idleTicks, availableKibibytes << 10);
+    return new MachineUsage(busyTicks, idleTicks, availableKibibytes << 10, quota);
   }
 
   /** Parses a list such as {@code 0-3,8}. */
@@ -64,7 +68,7 @@ public record MachineUsage(long busyTicks, long idleTicks, long availableMemoryB
     return cores;
   }
 
-  private static String getValue(List<String> lines, String key) {
+  static String getValue(List<String> lines, String key) {
     return lines.stream()
         .filter(line -> line.startsWith(key))
         .findFirst()

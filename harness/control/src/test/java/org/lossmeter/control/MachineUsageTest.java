@@ -18,9 +18,10 @@ class MachineUsageTest {
                 "cpu2 0 0 0 1000 0 0 0 40 0 0",
                 "cpu3 10 0 0 0 0 0 0 0 0 0",
                 "intr 1 2 3"),
-            List.of("MemFree:            1 kB", "MemAvailable:       2048 kB"));
+            List.of("MemFree:            1 kB", "MemAvailable:       2048 kB"),
+            /* quota= */ null);
 
-    assertThat(usage).isEqualTo(new MachineUsage(176, 1507, 2 << 20));
+    assertThat(usage).isEqualTo(new MachineUsage(176, 1507, 2 << 20, null));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.lossmeter.common.Numbers;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.coordinator.attempt.ProgressText;
 import org.lossmeter.coordinator.campaign.TrialShapes.Shape;
+import org.lossmeter.coordinator.fleet.Reservations;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
@@ -110,6 +111,9 @@ public final class CampaignEstimate {
                     demand.times(staggeredCount).withDiskBytes(diskBytes)));
       }
     }
+    lines.add(
+        "  Those are usable amounts: %.0f%% of a machine's cores and memory, less what fits no whole trial."
+            .formatted(100 * Reservations.USABLE_SHARE));
     return lines;
   }
 
@@ -130,8 +134,7 @@ public final class CampaignEstimate {
                 parallelCount,
                 staggered ? shape.duration().dividedBy(parallelCount) : Duration.ZERO,
                 Resources.NONE),
-        Integer.MAX_VALUE,
-        Integer.MAX_VALUE);
+        StartRamp.NONE);
   }
 
   private Duration sumDurations() {
@@ -160,17 +163,12 @@ public final class CampaignEstimate {
       schedules.put(
           shape, StartSchedule.compute(shape, trialCounts, limits.maxParallel(), machines));
     }
-    List<Placement> first =
-        Placer.placeTrials(
-            trialShapes.stream().limit(limits.maxParallel()).map(Shape::demand).iterator(),
-            machines.stream().map(machine -> machine.withUnmeasured(true)).toList());
-    SetupLimit setupLimit = new SetupLimit(machines, List.of());
+    StartRamp ramp =
+        StartRamp.simulateStarts(
+            trialShapes.stream().limit(limits.maxParallel()).map(Shape::demand).toList(), machines);
     Duration total =
         CampaignTimeline.computeDuration(
-            trialShapes,
-            shape -> Objects.requireNonNull(schedules.get(shape)),
-            first.size(),
-            (int) first.stream().filter(setupLimit::tryStart).count());
+            trialShapes, shape -> Objects.requireNonNull(schedules.get(shape)), ramp);
     return "Estimated duration there, without reruns: %s (%s), with up to %s at once."
         .formatted(
             formatHours(total),

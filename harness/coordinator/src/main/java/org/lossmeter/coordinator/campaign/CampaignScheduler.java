@@ -158,9 +158,7 @@ public final class CampaignScheduler {
     boolean unsettled = context.getFleet().hasUnsettledMachine();
     List<MachineLoad> machines = context.getFleet().listAvailableMachines();
     SetupLimit setupLimit =
-        new SetupLimit(
-            machines.stream().filter(context.getFleet().getReservations()::hasUsage).toList(),
-            running.listSetups());
+        SetupLimit.create(context.getFleet().getReservations(), machines, running.listSetups());
     Map<AttemptInfo, Placement> attempts = new LinkedHashMap<>();
     for (Admission.Start start : admission.placeTrials(trials, queued, machines, getElapsed())) {
       Placement placement = owner.map(start.placement()::moveController).orElse(start.placement());

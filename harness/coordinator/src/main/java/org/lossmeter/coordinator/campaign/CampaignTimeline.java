@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.function.Function;
 import org.apache.commons.lang3.ObjectUtils;
 import org.lossmeter.coordinator.campaign.TrialShapes.Shape;
-import org.lossmeter.coordinator.fleet.Reservations;
 
 /** Simulates a campaign whose trials start in order, each as soon as its schedule allows. */
 final class CampaignTimeline {
@@ -21,17 +20,9 @@ final class CampaignTimeline {
 
   private CampaignTimeline() {}
 
-  /**
-   * Returns when the last trial ends.
-   *
-   * @param unmeasuredCount the most trials that run before the machines' use is measured
-   * @param setupCount the most trials that start at once
-   */
+  /** Returns when the last trial ends. */
   static Duration computeDuration(
-      List<Shape> trials,
-      Function<Shape, StartSchedule> schedules,
-      int unmeasuredCount,
-      int setupCount) {
+      List<Shape> trials, Function<Shape, StartSchedule> schedules, StartRamp ramp) {
     PriorityQueue<RunningTrial> running =
         new PriorityQueue<>(Comparator.comparing(RunningTrial::endTime));
     Queue<Duration> startTimes = new ArrayDeque<>();
@@ -45,11 +36,9 @@ final class CampaignTimeline {
       while (!running.isEmpty()) {
         Duration nextEndTime = running.element().endTime;
         if (usedShare + share <= 1 + SHARE_TOLERANCE) {
-          if (running.size() < unmeasuredCount) {
-            break;
-          }
-          if (nextEndTime.compareTo(Reservations.MEASUREMENT_TIME) > 0) {
-            now = ObjectUtils.max(now, Reservations.MEASUREMENT_TIME);
+          Duration rampTime = ramp.findStartTime(running.size() + 1);
+          if (nextEndTime.compareTo(rampTime) > 0) {
+            now = ObjectUtils.max(now, rampTime);
             break;
           }
         }
@@ -60,7 +49,7 @@ final class CampaignTimeline {
         now = ObjectUtils.max(now, dueTime);
         dueTime = StaggeredStarts.computeNextDueTime(dueTime, now, schedule.interval());
       }
-      if (startTimes.size() >= setupCount) {
+      if (startTimes.size() >= ramp.getSetupCount()) {
         Duration setupDuration = ObjectUtils.min(SetupLimit.TYPICAL_DURATION, shape.duration());
         now = ObjectUtils.max(now, startTimes.remove().plus(setupDuration));
       }

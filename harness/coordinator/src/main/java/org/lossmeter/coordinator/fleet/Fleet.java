@@ -254,11 +254,13 @@ public final class Fleet implements Closeable {
               process,
               listAvailableMachines().stream()
                   .filter(machine -> !excludedAgents.contains(machine.agent()))
-                  .toList())
+                  .toList(),
+              agent -> getMachine(agent).computeReplacementRank())
           .map(
               agent -> {
                 Placement moved = placement.moveProcesses(process::equals, agent);
                 warnOfSharedLedgerMachines(moved);
+                getMachine(agent).recordReplacement();
                 return new Replacement(
                     agent,
                     moved,

@@ -21,6 +21,12 @@ final class Machine {
   private static final int BACKOFF_FACTOR = 4;
   private static final int MAX_BACKOFF_HEARTBEATS = 128;
 
+  /** For this many heartbeats (ten minutes), an outage or a replacement counts as recent. */
+  private static final int RECENT_HEARTBEAT_COUNT = 200;
+
+  /** A machine takes this many recent replacements before the fuller machines get theirs. */
+  private static final int REPLACEMENT_BATCH_SIZE = 4;
+
   private final Endpoint endpoint;
   private final AgentClient client;
   private final AtomicInteger missedHeartbeats = new AtomicInteger();
@@ -30,6 +36,9 @@ final class Machine {
   private int remainingBackoff;
 
   private int lastBackoff = 1;
+  private int heartbeatsSinceOutage = RECENT_HEARTBEAT_COUNT;
+  private int heartbeatsSinceReplacement;
+  private int recentReplacementCount;
 
   private volatile boolean removed;
   private volatile boolean released;
@@ -145,7 +154,27 @@ final class Machine {
   /** Returns true if the machine was lost until this reply. */
   synchronized boolean recordHeartbeatReply() {
     remainingBackoff = Math.max(0, remainingBackoff - 1);
-    return missedHeartbeats.getAndSet(0) > MAX_MISSED_HEARTBEATS;
+    int missedCount = missedHeartbeats.getAndSet(0);
+    // missedCount includes the heartbeat of this reply.
+    heartbeatsSinceOutage = missedCount > 2 ? 0 : heartbeatsSinceOutage + 1;
+    if (++heartbeatsSinceReplacement >= RECENT_HEARTBEAT_COUNT) {
+      recentReplacementCount = 0;
+    }
+    return missedCount > MAX_MISSED_HEARTBEATS;
+  }
+
+  synchronized void recordReplacement() {
+    heartbeatsSinceReplacement = 0;
+    recentReplacementCount++;
+  }
+
+  /**
+   * Returns a value that is lowest for the machines that should take the next replacement of a
+   * ledger node. A machine is the emptiest just after its own outage, and would take all of them.
+   */
+  synchronized int computeReplacementRank() {
+    return recentReplacementCount / REPLACEMENT_BATCH_SIZE
+        + (heartbeatsSinceOutage < RECENT_HEARTBEAT_COUNT ? 2 : 0);
   }
 
   void markLost() {

@@ -1,11 +1,11 @@
 package org.lossmeter.coordinator.fleet;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.placement.MachineLoad;
@@ -18,18 +18,12 @@ import org.lossmeter.settings.Role;
 /** The capacity of each machine and the part of it that running attempts hold. Thread-safe. */
 public final class Reservations {
   /** The share of a machine that trials may reserve. The rest absorbs bursts and the agent. */
-  private static final double USABLE_SHARE = 0.85;
+  public static final double USABLE_SHARE = 0.85;
 
   /** Disk use has no bursts, so a disk keeps the larger of this share and these bytes free. */
   private static final double DISK_MARGIN_SHARE = 0.05;
 
   private static final double DISK_MARGIN_BYTES = 1.5e9;
-
-  /** How long a machine runs its first trials before its use counts as measured. */
-  public static final Duration MEASUREMENT_TIME =
-      Duration.ofSeconds(
-          Heartbeats.INTERVAL_SECONDS
-              * (UsageWindow.SKIPPED_SAMPLE_COUNT + UsageWindow.MIN_SAMPLE_COUNT));
 
   /** Each degraded attempt multiplies what its machines admit by this, starting at their peak. */
   private static final double LIMIT_DECREASE_FACTOR = 0.9;
@@ -84,7 +78,7 @@ public final class Reservations {
     if (info.usage() != null) {
       usageWindows
           .computeIfAbsent(agent, absent -> new UsageWindow())
-          .addUsage(info.usage(), (double) machine.reserved().millicores() / (info.cores() * 1e3));
+          .addUsage(info.usage(), machine);
     }
     machines.put(
         agent,
@@ -109,12 +103,7 @@ public final class Reservations {
         machine.isIdle() || unavailableBytes <= reserved.memoryBytes()
             ? machine
             : machine.withReserved(reserved.withMemoryBytes(unavailableBytes));
-    return window.isMeasured()
-        ? limited.withUtilizationLimit(
-            Math.min(
-                machine.utilizationLimit(),
-                window.computeReservableShare(USABLE_SHARE) / USABLE_SHARE))
-        : limited.withUnmeasured(true);
+    return window.applyLimit(limited);
   }
 
   /** Returns whether the agent of {@code machine} reports what its cores are used for. */
@@ -164,6 +153,12 @@ public final class Reservations {
     Map<Endpoint, Resources> amounts = placement.sumResourcesByAgent();
     amounts.keySet().retainAll(machines.keySet());
     reservationCount++;
+    placement
+        .processesByAgent()
+        .forEach(
+            (agent, processes) ->
+                Optional.ofNullable(usageWindows.get(agent))
+                    .ifPresent(window -> window.recordStart(processes)));
     amounts.forEach(
         (agent, amount) ->
             machines.computeIfPresent(

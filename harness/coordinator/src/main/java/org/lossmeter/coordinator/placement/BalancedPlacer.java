@@ -133,7 +133,7 @@ final class BalancedPlacer {
               extended,
               current.computePenalty(group),
               weightedUtilizations[index] + addedMillicores / machine.capacity().millicores());
-      if (loaded.isWithinLimits(others.equals(Resources.NONE))
+      if (loaded.isWithinLimits(extended.resources())
           && (best == null || PREFERENCE.compare(candidate, best) < 0)) {
         best = candidate;
       }

@@ -14,36 +14,39 @@ import org.lossmeter.settings.Role;
  * A light campaign thus spreads out, and a heavy one leaves whole machines free for its largest
  * processes.
  *
- * <p>A compact trial instead takes the emptiest machine, and its ledger nodes gather on machines
- * without workers and database nodes. Losing such a machine then costs no round. Many attempts
- * depend on it, so it is filled only halfway while others are emptier.
+ * <p>A compact trial instead takes the emptiest machine, and a {@link LedgerPolicy} ranks the
+ * machines for its ledger nodes.
  */
 final class BinPacker {
-  private record Candidate(
-      MachineLoad machine, Assignment assignment, long penalty, double utilization) {}
+  private record Candidate(MachineLoad machine, Assignment assignment, long penalty, double rank) {}
+
+  private static final Comparator<Candidate> PREFERENCE =
+      Comparator.comparingLong(Candidate::penalty)
+          .thenComparingInt(candidate -> candidate.machine.backoffCount())
+          .thenComparingDouble(Candidate::rank);
 
   private final List<MachineLoad> machines;
   private final boolean undersized;
   private final double targetUtilization;
+  private final LedgerPolicy ledgerPolicy;
 
   /** With {@code undersized}, the trial may exceed the cores and the network of idle machines. */
-  BinPacker(List<MachineLoad> machines, double targetUtilization, boolean undersized) {
+  BinPacker(
+      List<MachineLoad> machines,
+      double targetUtilization,
+      boolean undersized,
+      LedgerPolicy ledgerPolicy) {
     this.machines = machines;
     this.undersized = undersized;
     this.targetUtilization = targetUtilization;
+    this.ledgerPolicy = ledgerPolicy;
   }
 
   Optional<Placement> packTrial(TrialDemand trial) {
     PlacementBuilder placement = new PlacementBuilder(trial);
-    for (List<ProcessDemand> group : trial.groupProcesses(machines.size())) {
-      Comparator<Candidate> preference =
-          Comparator.comparingLong(Candidate::penalty)
-              .thenComparingInt(candidate -> candidate.machine.backoffCount())
-              .thenComparingDouble(
-                  candidate ->
-                      shouldFill(candidate, trial, group)
-                          ? -candidate.utilization
-                          : candidate.utilization);
+    List<List<ProcessDemand>> groups = trial.groupProcesses(machines.size());
+    Resources dataPath = Assignment.EMPTY.addGroup(groups.get(0), trial.traffic()).resources();
+    for (List<ProcessDemand> group : groups) {
       Assignment alone = Assignment.EMPTY.addGroup(group, trial.traffic());
       Candidate best = null;
       for (MachineLoad machine : machines) {
@@ -54,14 +57,22 @@ final class BinPacker {
         Assignment extended =
             current.processes().isEmpty() ? alone : current.addGroup(group, trial.traffic());
         MachineLoad loaded = machine.withReserved(machine.reserved().plus(extended.resources()));
-        Candidate candidate =
-            new Candidate(
-                machine, extended, current.computePenalty(group), loaded.computeUtilization());
         boolean fits =
             (undersized && machine.isIdle())
                 ? loaded.hasEnoughMemoryAndDisk()
-                : loaded.isWithinLimits(machine.isIdle());
-        if (fits && (best == null || preference.compare(candidate, best) < 0)) {
+                : loaded.isWithinLimits(extended.resources());
+        if (!fits) {
+          continue;
+        }
+        double utilization = loaded.computeUtilization();
+        double rank = utilization;
+        if (trial.mode() != PlacementMode.COMPACT) {
+          rank = utilization <= targetUtilization ? -utilization : utilization;
+        } else if (group.get(0).role() == Role.LEDGER) {
+          rank = ledgerPolicy.computeRank(machine, loaded, dataPath);
+        }
+        Candidate candidate = new Candidate(machine, extended, current.computePenalty(group), rank);
+        if (best == null || PREFERENCE.compare(candidate, best) < 0) {
           best = candidate;
         }
       }
@@ -71,14 +82,5 @@ final class BinPacker {
       placement.setAssignment(best.machine.agent(), best.assignment);
     }
     return Optional.of(placement.buildPlacement(undersized));
-  }
-
-  /** Returns whether {@code group} prefers {@code candidate} to every emptier machine. */
-  private boolean shouldFill(Candidate candidate, TrialDemand trial, List<ProcessDemand> group) {
-    return trial.mode() == PlacementMode.COMPACT
-        ? group.get(0).role() == Role.LEDGER
-            && candidate.machine.reserved().dataPathProcessCount() == 0
-            && candidate.utilization <= MachineLoad.CAUTIOUS_LIMIT
-        : candidate.utilization <= targetUtilization;
   }
 }

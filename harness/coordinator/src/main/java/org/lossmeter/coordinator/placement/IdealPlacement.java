@@ -67,7 +67,7 @@ record IdealPlacement(TrialDemand trial, Placement placement) {
 
   private static Optional<IdealPlacement> packTrial(
       TrialDemand trial, List<MachineLoad> idle, boolean undersized) {
-    return new BinPacker(idle, 0, undersized)
+    return new BinPacker(idle, 0, undersized, LedgerPolicy.DEDICATED)
         .packTrial(trial)
         .map(placement -> new IdealPlacement(trial, placement));
   }

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.PlacementMode;
@@ -89,9 +90,14 @@ public final class Placer {
   /**
    * Chooses a machine with capacity for {@code process}, which {@code placement} has on a lost one.
    * It is never one with another ledger node of the attempt.
+   *
+   * @param ranks a machine with a lower rank is preferred to an emptier one
    */
   public static Optional<Endpoint> chooseReplacementAgent(
-      Placement placement, ProcessDemand process, List<MachineLoad> machines) {
+      Placement placement,
+      ProcessDemand process,
+      List<MachineLoad> machines,
+      ToIntFunction<Endpoint> ranks) {
     Map<Endpoint, List<ProcessDemand>> assigned = placement.processesByAgent();
     List<Endpoint> ledgerAgents = placement.listAgents(role -> role == Role.LEDGER);
     Resources required = placement.traffic().sumMachineResources(List.of(process));
@@ -106,19 +112,35 @@ public final class Placer {
                         FailureDomains.computePenalty(
                             process.role(), assigned.getOrDefault(machine.agent(), List.of())))
                 .thenComparingInt(MachineLoad::backoffCount)
+                .thenComparingInt(machine -> ranks.applyAsInt(machine.agent()))
                 .thenComparingDouble(MachineLoad::computeUtilization))
         .map(MachineLoad::agent);
   }
 
-  /** {@code meanUtilization} is the share of all machines that running and queued trials need. */
+  /** Gives ledger nodes machines of their own, unless more trials start without that. */
   private static List<Placement> packTrials(
       List<IdealPlacement> ideals, List<MachineLoad> machines, double meanUtilization) {
+    List<Placement> dedicated =
+        packTrials(ideals, machines, meanUtilization, LedgerPolicy.DEDICATED);
+    if (dedicated.size() == ideals.size() || !hasCompactTrial(ideals)) {
+      return dedicated;
+    }
+    List<Placement> shared = packTrials(ideals, machines, meanUtilization, LedgerPolicy.SHARED);
+    return shared.size() > dedicated.size() ? shared : dedicated;
+  }
+
+  /** {@code meanUtilization} is the share of all machines that running and queued trials need. */
+  private static List<Placement> packTrials(
+      List<IdealPlacement> ideals,
+      List<MachineLoad> machines,
+      double meanUtilization,
+      LedgerPolicy ledgerPolicy) {
     double targetUtilization = Math.min(1, meanUtilization * PACKING_FACTOR);
     List<Placement> placements = new ArrayList<>();
     List<MachineLoad> remaining = machines;
     for (IdealPlacement ideal : ideals) {
       Optional<Placement> packed =
-          new BinPacker(remaining, targetUtilization, ideal.placement().undersized())
+          new BinPacker(remaining, targetUtilization, ideal.placement().undersized(), ledgerPolicy)
               .packTrial(ideal.trial())
               .filter(ideal::isMatchedBy);
       if (packed.isEmpty() && !remaining.stream().allMatch(MachineLoad::isIdle)) {
@@ -148,10 +170,13 @@ public final class Placer {
   /** Returns empty if a trial is compact, because balancing would scatter its ledger nodes. */
   private static Optional<List<Placement>> balanceTrials(
       List<IdealPlacement> ideals, List<MachineLoad> machines) {
-    if (ideals.stream().anyMatch(ideal -> ideal.trial().mode() == PlacementMode.COMPACT)) {
-      return Optional.empty();
-    }
-    return BalancedPlacer.placeTrials(ideals, machines);
+    return hasCompactTrial(ideals)
+        ? Optional.empty()
+        : BalancedPlacer.placeTrials(ideals, machines);
+  }
+
+  private static boolean hasCompactTrial(List<IdealPlacement> ideals) {
+    return ideals.stream().anyMatch(ideal -> ideal.trial().mode() == PlacementMode.COMPACT);
   }
 
   private static String describeShortage(TrialDemand trial, List<MachineLoad> machines) {

@@ -22,6 +22,14 @@ public final class ResourceModel {
   /** CPU time for a JVM's start-up and compilation. It dominates a short trial. */
   private static final long WARM_UP_CPU_MILLIS = 1_400;
 
+  /**
+   * What the optimizing compilers add to a trial at first, relative to its workers' reservations.
+   */
+  private static final double COMPILATION_FACTOR = 1.5;
+
+  /** A trial whose workers reserve less runs with the quick compiler. */
+  private static final long MIN_OPTIMIZED_WORKER_MILLICORES = 150;
+
   /** Typical time for set-up, a promotion after the load's end, the final read and teardown. */
   private static final Duration TRIAL_OVERHEAD = Duration.ofSeconds(8);
 
@@ -43,8 +51,8 @@ public final class ResourceModel {
   private static final long FAILOVER_TOOL_MEMORY_BYTES = 192L << 20;
 
   private static final long PROCESS_DISK_BYTES = 8L << 20;
-  private static final double WORKER_MICROS_PER_WRITE = 7.5;
-  private static final double LEDGER_MICROS_PER_WRITE = 0.75;
+  private static final double WORKER_MICROS_PER_WRITE = 6;
+  private static final double LEDGER_MICROS_PER_WRITE = 0.45;
   private static final int MAX_LEDGER_BYTES_PER_WRITE = 8;
   private static final double LEDGER_RECORD_BYTES = 2;
   private static final double LEDGER_ENTRY_HEADER_BYTES = 64;
@@ -175,6 +183,17 @@ public final class ResourceModel {
     return new DiskGrowth(Math.min(1, initialShare), loadDuration, estimateDuration(settings));
   }
 
+  /** Returns what {@code processes} use beyond their reservations just after their start. */
+  public static double estimateCompilationMillicores(List<ProcessDemand> processes) {
+    return COMPILATION_FACTOR
+        * (double)
+            processes.stream()
+                .filter(process -> process.role() == Role.WORKER)
+                .mapToLong(process -> process.resources().millicores())
+                .filter(millicores -> millicores >= MIN_OPTIMIZED_WORKER_MILLICORES)
+                .sum();
+  }
+
   public static Resources sumResources(List<ProcessDemand> processes) {
     Resources total = Resources.NONE;
     for (ProcessDemand process : processes) {
@@ -252,7 +271,7 @@ public final class ResourceModel {
     return switch (role) {
       case DATABASE -> hasBuiltinDatabase(settings) ? 90 : 200;
       case WORKER -> 60;
-      case LEDGER -> 35;
+      case LEDGER -> 28;
       case CONTROLLER -> 60;
       case FAILOVER_MANAGER -> 12;
     };

@@ -144,8 +144,9 @@ final class TrialPool implements AutoCloseable {
     List<MachineLoad> machines = fleet.listAvailableMachines();
     Reservations reservations = fleet.getReservations();
     SetupLimit setupLimit =
-        new SetupLimit(
-            machines.stream().filter(reservations::hasUsage).toList(),
+        SetupLimit.create(
+            reservations,
+            machines,
             running.stream()
                 .filter(
                     trial ->

@@ -34,7 +34,7 @@ class CampaignEstimateTest {
 
     assertThat(estimate)
         .contains("staggered starts that a smaller disk gets: 48 trials at once")
-        .contains("without reruns: 8.41 hours");
+        .contains("without reruns: 8.27 hours");
   }
 
   @Test

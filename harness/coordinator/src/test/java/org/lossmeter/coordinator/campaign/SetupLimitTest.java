@@ -45,7 +45,7 @@ class SetupLimitTest {
   }
 
   @Test
-  void startsANightWithinFourMinutesAndFewLedgerNodesAtOnceOnEachMachine() {
+  void startsANightWithinOneMinuteAndFewLedgerNodesAtOnceOnEachMachine() {
     List<MachineLoad> machines =
         IntStream.range(0, 360).mapToObj(index -> createMachine(index, 2)).toList();
     int startedCount = 0;
@@ -63,7 +63,7 @@ class SetupLimitTest {
                   .flatMap(placement -> placement.listAgents(Role.LEDGER::equals).stream())
                   .collect(Collectors.groupingBy(agent -> agent, Collectors.counting()))
                   .values())
-          .allMatch(nodeCount -> nodeCount <= 3);
+          .allMatch(nodeCount -> nodeCount <= 8);
       for (Placement placement : wave) {
         machines = placement.addReservations(machines);
       }
@@ -71,7 +71,7 @@ class SetupLimitTest {
     }
 
     assertThat(SetupLimit.TYPICAL_DURATION.multipliedBy(waveCount))
-        .isLessThan(Duration.ofMinutes(4));
+        .isLessThan(Duration.ofMinutes(1));
   }
 
   private static MachineLoad createMachine(int index, int coreCount) {

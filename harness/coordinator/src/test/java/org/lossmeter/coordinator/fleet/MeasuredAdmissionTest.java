@@ -10,8 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.control.CpuQuota;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.control.MachineUsage;
+import org.lossmeter.coordinator.campaign.SetupLimit;
 import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
@@ -38,6 +40,7 @@ class MeasuredAdmissionTest {
   private double slowdown = 1;
   private double foreignShare;
   private double peakDemand;
+  private boolean hasQuota;
 
   @ParameterizedTest
   @CsvSource({"1, 0", "1.4, 0", "2, 0", "1, 0.4", "1.3, 0.2"})
@@ -49,6 +52,37 @@ class MeasuredAdmissionTest {
 
     assertThat(peakDemand).isLessThanOrEqualTo(0.86);
     assertThat(computeDemand()).isGreaterThan(0.8);
+  }
+
+  @Test
+  void staysWithinTheCpuQuotaOfAContainerOnAnIdleHost() {
+    hasQuota = true;
+    slowdown = 1.4;
+
+    runHeartbeats(100);
+
+    assertThat(peakDemand).isBetween(0.8, 0.86);
+  }
+
+  /** On slow cores, the first full-rate trial and its agent used two cores during this time. */
+  @Test
+  void startsASecondFullTrialOnFourCoresWhileTheFirstCompiles() {
+    TrialDemand fullTrial =
+        ResourceModel.estimateDemand(
+            SettingsLoader.load(null, List.of("load.rate=60000", "load.duration=600s"), 2));
+    for (int index = 0; index <= 10; index++) {
+      MachineUsage usage = new MachineUsage(650L * index, 550L * index, TERABYTE, null);
+      reservations.updateCapacity(
+          AGENT, new MachineInfo(4, TERABYTE, TERABYTE, "", 0, null, usage));
+      if (index == 0) {
+        reservations.reserveResources(Placer.requirePlacement(fullTrial, List.of(getMachine())));
+      }
+    }
+
+    assertThat(
+            Placer.countConcurrentTrials(
+                fullTrial, List.of(reservations.applyUsage(getMachine())), 9))
+        .isEqualTo(1);
   }
 
   @Test
@@ -108,14 +142,26 @@ class MeasuredAdmissionTest {
       long ticks = Math.round(Math.min(1, computeDemand()) * TICKS_PER_HEARTBEAT);
       busyTicks += ticks;
       idleTicks += TICKS_PER_HEARTBEAT - ticks;
-      MachineUsage usage = new MachineUsage(busyTicks, idleTicks, availableMemoryBytes);
+      // A tick lasts 10 ms, and the host of a container has four times the cores of its quota.
+      long totalTicks = busyTicks + idleTicks;
+      MachineUsage usage =
+          hasQuota
+              ? new MachineUsage(
+                  busyTicks,
+                  idleTicks + 3 * totalTicks,
+                  availableMemoryBytes,
+                  new CpuQuota(CORE_COUNT, busyTicks * 10_000, totalTicks * 10_000 / CORE_COUNT))
+              : new MachineUsage(busyTicks, idleTicks, availableMemoryBytes, /* quota= */ null);
       reservations.updateCapacity(
           AGENT, new MachineInfo(CORE_COUNT, TERABYTE, TERABYTE, "", 0, null, usage));
+      SetupLimit setupLimit = SetupLimit.create(reservations, List.of(getMachine()), List.of());
       for (Placement placement :
           Placer.placeTrials(
               Collections.nCopies(100, trial).iterator(),
               List.of(reservations.applyUsage(getMachine())))) {
-        releases.add(reservations.reserveResources(placement));
+        if (setupLimit.tryStart(placement)) {
+          releases.add(reservations.reserveResources(placement));
+        }
       }
       peakDemand = Math.max(peakDemand, computeDemand());
     }

@@ -7,10 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.MachineInfo;
@@ -88,12 +92,107 @@ class NightPlacementTest {
   }
 
   @Test
-  void runsFortyFullTrialsOn46Machines() {
+  void runsAFullTrialOnEachOf46Machines() {
     assertThat(
             Placer.placeTrials(
                 Collections.nCopies(300, trials.get(0)).iterator(), createMachines(46)))
-        .hasSize(40)
+        .hasSize(46)
         .noneMatch(Placement::undersized);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 32, 100", "3, 22, 150"})
+  void sharesMachinesWithLedgerNodesIfTheWholeNightThenRunsAtOnce(
+      int coreCount, long diskGibibytes, int machineCount) {
+    List<Placement> placements =
+        Placer.placeTrials(
+            Collections.nCopies(300, trials.get(0)).iterator(),
+            createMachines(machineCount, coreCount, diskGibibytes));
+
+    assertThat(placements)
+        .hasSize(300)
+        .allSatisfy(
+            placement ->
+                assertThat(listLedgerAgents(placement))
+                    .hasSize(3)
+                    .doesNotContainAnyElementsOf(placement.listDataPathAgents()));
+    assertThat(countLedgerNodesByAgent(placements).values()).allMatch(count -> count <= 12);
+  }
+
+  @Test
+  void givesLedgerNodesTheirOwnMachinesIfThoseAreFree() {
+    List<Placement> placements =
+        Placer.placeTrials(
+            Collections.nCopies(300, trials.get(0)).iterator(), createMachines(340, 4, 40));
+
+    assertThat(countLedgerNodesByAgent(placements))
+        .hasSizeLessThanOrEqualTo(27)
+        .allSatisfy((agent, count) -> assertThat(count).isLessThanOrEqualTo(40))
+        .doesNotContainKeys(
+            placements.stream()
+                .flatMap(placement -> placement.listDataPathAgents().stream())
+                .toArray(Endpoint[]::new));
+  }
+
+  @Test
+  void placesLedgerNodesOnMachinesThatAreJustOverTheirMeasuredLimit() {
+    List<MachineLoad> machines = new ArrayList<>(createMachines(4, 4, 40));
+    for (int index = 1; index < machines.size(); index++) {
+      machines.set(
+          index,
+          machines.get(index).withReserved(new Resources(3_200, 0, 0)).withMeasuredLimit(0.88));
+    }
+
+    assertThat(Placer.countConcurrentTrials(trials.get(0), machines, 1)).isEqualTo(1);
+  }
+
+  @Test
+  void takesAFullTrialOnAMachineThatHasRunOnlyALedgerNode() {
+    MachineLoad machine = createMachines(1).get(0).withReserved(new Resources(30, 0, 0));
+    UsageWindow window = new UsageWindow();
+    for (int index = 0; index < 20; index++) {
+      window.addSample(/* usedShare= */ 0.1, /* weight= */ 1, machine);
+    }
+
+    assertThat(Placer.countConcurrentTrials(trials.get(0), List.of(window.applyLimit(machine)), 1))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void spreadsReplacementsAndAvoidsTheIdleMachineThatHasJustReturned() {
+    List<MachineLoad> loads = new ArrayList<>(createMachines(20, 4, 40));
+    Placement placement = Placer.requirePlacement(trials.get(0), loads);
+    Endpoint returnedAgent = loads.get(19).agent();
+    Map<Endpoint, Machine> machines = new HashMap<>();
+    for (int index = 0; index < loads.size(); index++) {
+      MachineLoad load = loads.get(index);
+      machines.put(load.agent(), new Machine(load.agent(), /* client= */ null));
+      loads.set(index, load.withReserved(new Resources(150L * (19 - index), 0, 0)));
+    }
+    machines.get(returnedAgent).markLost();
+    machines.get(returnedAgent).recordHeartbeatReply();
+
+    Map<Endpoint, Integer> counts = new HashMap<>();
+    for (int index = 0; index < 29; index++) {
+      Endpoint agent =
+          Placer.chooseReplacementAgent(
+                  placement,
+                  placement.getProcess("ledger-1"),
+                  loads,
+                  candidate -> machines.get(candidate).computeReplacementRank())
+              .orElseThrow();
+      machines.get(agent).recordReplacement();
+      counts.merge(agent, 1, Integer::sum);
+    }
+
+    assertThat(counts).doesNotContainKey(returnedAgent);
+    assertThat(counts.values()).allMatch(count -> count <= 4);
+  }
+
+  private static Map<Endpoint, Long> countLedgerNodesByAgent(List<Placement> placements) {
+    return placements.stream()
+        .flatMap(placement -> listLedgerAgents(placement).stream())
+        .collect(Collectors.groupingBy(agent -> agent, Collectors.counting()));
   }
 
   private static List<Endpoint> listLedgerAgents(Placement placement) {
@@ -101,9 +200,15 @@ class NightPlacementTest {
   }
 
   private static List<MachineLoad> createMachines(int machineCount) {
+    return createMachines(machineCount, 2, 24);
+  }
+
+  private static List<MachineLoad> createMachines(
+      int machineCount, int coreCount, long diskGibibytes) {
     Resources capacity =
         Reservations.computeCapacity(
-            new MachineInfo(2, 8L << 30, 24L << 30, "test", 0), NetworkCapacity.DEFAULT);
+            new MachineInfo(coreCount, 8L << 30, diskGibibytes << 30, "test", 0),
+            NetworkCapacity.DEFAULT);
     return IntStream.range(0, machineCount)
         .mapToObj(
             index -> new MachineLoad(new Endpoint("host" + index, 1), capacity, Resources.NONE))

@@ -46,7 +46,7 @@ class PlacementModeTest {
   @Test
   void queuesCompactTrialRatherThanSpreadItOverTheRemainingCores() {
     assertThat(placeTrials(100, createTrial(), createMachines(16, 8, NETWORK)))
-        .hasSize(79)
+        .hasSize(96)
         .allMatch(placement -> placement.listDataPathAgents().size() == 1);
   }
 
