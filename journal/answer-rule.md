@@ -93,6 +93,8 @@ simulation itself, which draws one of three networks for a whole trial. All simu
 | 30 ms | 47 | 949 of 1,222 | 0.009 ± 0.009 |
 | All three (`--mix-networks`) | 138 | 1,988 of 3,588 | 0.120 ± 0.015 |
 
+Six real trials of that fault, with 20 rounds each, lost writes in 14 to 16 of them, which gives −0.05.
+
 For this table, add `-Dcorrelation.preset=pause` to the command, and run 138 trials. Its first 14 seeds alone give 0.24 ± 0.06, so the earlier figure was also the highest of twelve
 small samples. The first guess, a value that the harness draws once per trial, was wrong: on one network, the rounds are independent within the error. The default stays at 0.2.
 

@@ -24,4 +24,6 @@ one record. The segment could go into the ledger's stream of rows, from which an
 
 **Cost.** Each round stores one more segment on each agent, of about 16 KB. It is built only once.
 
+**Checked.** The find of the dropped round ran again on PostgreSQL. Its machine was killed when round 2 had only its proposal, and the 4 lost writes counted.
+
 **Tests.** `RecordedFindingsTest.committedRoundCountsIfNoControllerOutlastsItsDecision` and `UncommittedHistoryTest.proposalAddsNoRoundUnlessItFoundALoss` fail without the fix.
