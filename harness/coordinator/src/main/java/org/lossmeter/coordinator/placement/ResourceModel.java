@@ -269,11 +269,18 @@ public final class ResourceModel {
    */
   private static long getMinMillicores(Role role, TrialSettings settings) {
     return switch (role) {
-      case DATABASE -> hasBuiltinDatabase(settings) ? 90 : 200;
+      case DATABASE -> hasBuiltinDatabase(settings) ? 90 : getMinServerMillicores(settings);
       case WORKER -> 60;
       case LEDGER -> 28;
       case CONTROLLER -> 60;
       case FAILOVER_MANAGER -> 12;
     };
+  }
+
+  /** The lower value is MySQL's under semi-sync; see journal/real-server-rounds.md. */
+  private static long getMinServerMillicores(TrialSettings settings) {
+    return settings.failover().hasBuiltinManager() && settings.load().getPeakRate() <= 100
+        ? 140
+        : 200;
   }
 }
