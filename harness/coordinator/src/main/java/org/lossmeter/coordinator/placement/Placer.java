@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.PlacementMode;
@@ -18,6 +19,8 @@ import org.lossmeter.settings.Role;
 public final class Placer {
   /** Machines fill to this multiple of the mean utilization, which makes up for fragmentation. */
   private static final double PACKING_FACTOR = 1.25;
+
+  private static final int MAX_LEDGER_NODES_BESIDE_TRIAL = 12;
 
   private Placer() {}
 
@@ -117,16 +120,32 @@ public final class Placer {
         .map(MachineLoad::agent);
   }
 
-  /** Gives ledger nodes machines of their own, unless more trials start without that. */
+  /**
+   * Gives ledger nodes machines of their own, unless more trials start without that, or those
+   * machines would also have to run trials.
+   */
   private static List<Placement> packTrials(
       List<IdealPlacement> ideals, List<MachineLoad> machines, double meanUtilization) {
     List<Placement> dedicated =
         packTrials(ideals, machines, meanUtilization, LedgerPolicy.DEDICATED);
-    if (dedicated.size() == ideals.size() || !hasCompactTrial(ideals)) {
+    boolean overlaps = hasTrialBesideManyLedgerNodes(dedicated);
+    if (!hasCompactTrial(ideals) || (dedicated.size() == ideals.size() && !overlaps)) {
       return dedicated;
     }
     List<Placement> shared = packTrials(ideals, machines, meanUtilization, LedgerPolicy.SHARED);
-    return shared.size() > dedicated.size() ? shared : dedicated;
+    return shared.size() > dedicated.size() || (shared.size() == dedicated.size() && overlaps)
+        ? shared
+        : dedicated;
+  }
+
+  private static boolean hasTrialBesideManyLedgerNodes(List<Placement> placements) {
+    Map<Endpoint, Long> nodeCounts =
+        placements.stream()
+            .flatMap(placement -> placement.listAgents(role -> role == Role.LEDGER).stream())
+            .collect(Collectors.groupingBy(agent -> agent, Collectors.counting()));
+    return placements.stream()
+        .flatMap(placement -> placement.listDataPathAgents().stream())
+        .anyMatch(agent -> nodeCounts.getOrDefault(agent, 0L) > MAX_LEDGER_NODES_BESIDE_TRIAL);
   }
 
   /** {@code meanUtilization} is the share of all machines that running and queued trials need. */

@@ -101,7 +101,7 @@ class NightPlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 32, 100", "3, 22, 150"})
+  @CsvSource({"4, 32, 100", "4, 32, 114", "3, 22, 165", "3, 22, 150"})
   void sharesMachinesWithLedgerNodesIfTheWholeNightThenRunsAtOnce(
       int coreCount, long diskGibibytes, int machineCount) {
     List<Placement> placements =
