@@ -22,5 +22,8 @@ applies backpressure, as a full send buffer does. The minimum keeps stalled conn
 
 **Cost.** One atomic addition when such a queue takes or releases a write. The night's load queues at most 46 MB in a stall (computed), so its counts do not change.
 
+**On real processes.** The tester's script and the case with a 2-minute timeout now give `zero_loss` with exact bounds. Its third case, 60,000 writes/s of 1 KiB, had exact bounds and no
+memory error, but two cores could not offer that load. The other three queues were checked only by their tests.
+
 **Tests.** `QueueBudgetTest`, `QueueMemoryTest`, `WriteQueueTest` and `ApplicationLoadTest.sendsNoRequestWhileUnansweredWritesHoldTheMemoryBudget`. They replace the expected failure in
 `RoleCommandsTest`, which asked for a higher limit.
