@@ -19,7 +19,7 @@ by the faulted primary's own process and term. `DamageCheck` reads the node, for
 | A later required probe of the same client, without `load.retries` | The gap precedes that probe |
 | A later required row of the same application client, and every required probe | The same, unless the node stopped between two reordered commits at the fault. A real trial needed this row: under sync replication, the former primary had no write that its successor lacked |
 
-A second read must confirm the result, because a read is no snapshot. A node is not read again once the round's hook has started, because a reload brings rows in any order.
+A second read must confirm the result, because a read is no snapshot. No read counts that ends after the round's hook has started, because a reload brings rows in any order.
 
 **Rejected.** Reading the application's rows and the position just before the fault would tell the system of the fault, and flush MyISAM tables. A snapshot from the previous restore
 would miss the newest rows, which a power cut damages most. Positions would need a rule for each database, and a MySQL account on an existing cluster sees only a count.
@@ -29,5 +29,5 @@ rebuilds by itself. A diverged node without its last probes looks like one that 
 
 **Cost.** Each restore of an existing cluster first reads the other nodes: their new rows and a count on SQL servers, and all rows on Redis. With an application, a PostgreSQL rewind runs `read` once more.
 
-**Tests.** `SharedHistoryTest`, `ClusterHooksTest.damageOfAReplicaIsSavedBeforeTheRestoreHookMayRebuildIt`, `UserTableCopierTest.errantRowThatCollidesWithAnIgnoredInsertIsNoDamage` and
+**Tests.** `SharedHistoryTest`, `ClusterOwnerTest.damageCountsOnlyIfItWasReadBeforeTheRestoreHook`, `ClusterHooksTest.damageOfAReplicaIsSavedBeforeTheRestoreHookMayRebuildIt`, `UserTableCopierTest.errantRowThatCollidesWithAnIgnoredInsertIsNoDamage` and
 `PostgresqlRoundsTest.restoreReportsAnApplicationsMissingRowsBeforeItRewinds`.

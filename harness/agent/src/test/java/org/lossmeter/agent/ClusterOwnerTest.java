@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.agent.attempt.ClusterReservations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Json;
@@ -30,6 +31,8 @@ import org.lossmeter.control.ClusterOwnership.Assignment;
 import org.lossmeter.control.Credentials;
 import org.lossmeter.control.FileArea;
 import org.lossmeter.network.LoopbackPlans;
+import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
 import org.lossmeter.settings.Role;
@@ -205,6 +208,23 @@ class ClusterOwnerTest extends AgentFixture {
     Files.writeString(directory.resolve(FakeObserver.PRIMARIES_FILE), SHELL);
     api.retryProbeDataDeletion(GENERATION, ATTEMPT_ID).join();
     assertThat(deletionFile).hasContent(SHELL);
+  }
+
+  @Test
+  void damageCountsOnlyIfItWasReadBeforeTheRestoreHook() throws IOException {
+    Files.createFile(directory.resolve(FakeObserver.PRIMARIES_FILE));
+    IdentitySet required = new IdentitySet();
+    required.add(1, 1, 1);
+    byte[] expected = new ExpectedRows(required, required, required, required).encodeRows();
+
+    api.checkReplica(ATTEMPT_ID, 1, SHELL, APPENDER, "", expected).join();
+    FakeAdapter.readListener = () -> runRestoreHook(2);
+    api.checkReplica(ATTEMPT_ID, 2, SHELL, APPENDER, "", expected).join();
+    FakeAdapter.readListener = () -> {};
+
+    assertThat(api.listRestoreObservations(ATTEMPT_ID).join())
+        .extracting(RestoreObservation::round)
+        .containsExactly(1);
   }
 
   @Test

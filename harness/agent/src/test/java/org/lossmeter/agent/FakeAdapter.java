@@ -8,16 +8,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterObserver;
+import org.lossmeter.adapter.DamagedTableException;
 import org.lossmeter.adapter.DatabaseAdapter;
 import org.lossmeter.adapter.LaunchCommand;
+import org.lossmeter.adapter.LogCoverage;
 import org.lossmeter.adapter.LogDamageSupport;
 import org.lossmeter.adapter.NodeLauncher;
 import org.lossmeter.adapter.NodeUsageSupport;
 import org.lossmeter.adapter.ResourceEstimate;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.adapter.WriteClient;
+import org.lossmeter.recording.RowSink;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessConfiguration;
 import org.lossmeter.settings.Role;
@@ -42,6 +46,9 @@ public final class FakeAdapter
 
   /** Has a line with the node of each usage query. */
   static final String QUERY_LOG_FILE = "cluster-queries.log";
+
+  /** Runs during each read of a node, which then fails. */
+  static volatile Runnable readListener = () -> {};
 
   @Override
   public String getType() {
@@ -153,7 +160,26 @@ public final class FakeAdapter
 
   @Override
   public RowReader createRowReader(AdapterContext context) {
-    throw new UnsupportedOperationException();
+    return new RowReader() {
+      @Override
+      public boolean isLogReadable() {
+        return false;
+      }
+
+      @Override
+      public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+        readListener.run();
+        throw new DamagedTableException("the table of " + node + " is corrupt");
+      }
+
+      @Override
+      public LogCoverage readLog(String node, Supplier<RowSink> sinks) {
+        throw new UnsupportedOperationException();
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   /** The failover manager starts after database-1. */

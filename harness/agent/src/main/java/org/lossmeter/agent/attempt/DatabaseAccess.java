@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ApplicationSupport;
@@ -126,17 +128,33 @@ public record DatabaseAccess(
     tool.setUpProcess(process.getConfiguration(), process.getNodeLauncher());
   }
 
-  /** Reports the damage of an attached node that replies. */
+  /**
+   * Reports the damage of an attached node that replies. A node that is being reloaded lacks rows
+   * in any order, so no read counts that ends after {@code hookStarted} has become true.
+   */
   public void checkReplica(
-      int round, String node, String primary, String cursor, ExpectedRows expected) {
+      int round,
+      String node,
+      String primary,
+      String cursor,
+      ExpectedRows expected,
+      BooleanSupplier hookStarted) {
+    if (hookStarted.getAsBoolean()) {
+      return;
+    }
     try (ClusterObserver observer = adapter.createClusterObserver(context)) {
       // A status has a much shorter timeout than a read.
       observer.getStatus(node);
     } catch (IOException unreachable) {
       return;
     }
-    new DamageCheck(context, round, node, primary, cursor, expected, restoreObservations::add)
-        .checkAllRows();
+    Consumer<RestoreObservation> listener =
+        observation -> {
+          if (!hookStarted.getAsBoolean()) {
+            restoreObservations.add(observation);
+          }
+        };
+    new DamageCheck(context, round, node, primary, cursor, expected, listener).checkAllRows();
   }
 
   public void restoreNode(

@@ -571,12 +571,15 @@ public final class AgentService implements AgentApi {
     return runAsync(
         () -> {
           Deployment deployment = getDeployment(attemptId);
-          // A node that is being reloaded lacks rows in any order.
-          if (!deployment.getHooks().hasStartedRestore(round)) {
-            deployment
-                .getDatabase()
-                .checkReplica(round, node, primary, cursor, ExpectedRows.decodeRows(expectedRows));
-          }
+          deployment
+              .getDatabase()
+              .checkReplica(
+                  round,
+                  node,
+                  primary,
+                  cursor,
+                  ExpectedRows.decodeRows(expectedRows),
+                  () -> deployment.getHooks().hasStartedRestore(round));
         });
   }
 
