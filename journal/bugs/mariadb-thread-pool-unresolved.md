@@ -18,4 +18,4 @@ The load, its cancels, the replicas and a user's failover tool stay in the pool,
 
 **Cost.** One more port for each such node. An existing cluster has no known `extra_port`, and a router leads to the main port, so probes there still wait in the pool. That can make a round inconclusive, and never `zero_loss`.
 
-**Test.** `MysqlAdmissionProbeTest.probesBypassABlockedThreadPool`. The tester's trial, with 60 clients, now has three `zero_loss` rounds.
+**Test.** `MysqlAdmissionProbeTest.probesAndPollsBypassABlockedThreadPool`. The tester's trial, with 60 clients, now has three `zero_loss` rounds.

@@ -2,11 +2,16 @@ package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
+import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
 import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -19,6 +24,7 @@ import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.sql.SqlSessionPool;
 import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
 import org.lossmeter.adapters.testkit.ProbeSession;
+import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.recording.history.ProbeReply;
 
@@ -48,21 +54,38 @@ class MysqlAdmissionProbeTest {
     AdmissionProbeCheck.checkProbes(cluster);
   }
 
-  /** The one waiting commit blocks the only group, which gets no further thread for an hour. */
+  /** The waiting commits block the threads of the only group, which gets no further one. */
   @Test
-  void probesBypassABlockedThreadPool(@TempDir Path directory) throws IOException {
+  void probesAndPollsBypassABlockedThreadPool(@TempDir Path directory) throws IOException {
     cluster.startCluster(
         directory,
         "mariadb",
         "database.settings={thread_handling: pool-of-threads, thread_pool_size: 1}");
+    List<Runnable> writes = new ArrayList<>();
+    for (byte key = 0; key < 16; key++) {
+      writes.add(
+          cluster.prepareWrite(
+              NODE_1, new byte[] {key}, new byte[] {key}, new RecordingListener()));
+    }
     try (SqlSessionPool pool = new SqlSessionPool(MysqlConnector.forAdmin(cluster.getContext()))) {
       pool.runUpdate(
           NODE_1,
           TIMEOUT,
-          session -> session.executeStatement("SET GLOBAL thread_pool_stall_limit = 3600000"));
+          session -> session.executeStatement("SET GLOBAL thread_pool_max_threads = 1"));
     }
+    cluster.killNode(NODE_2);
+    cluster.killNode(NODE_3);
 
-    AdmissionProbeCheck.checkProbes(cluster);
+    writes.forEach(Runnable::run);
+
+    try (ProbeSession session = new ProbeSession(cluster.getContext(), NODE_1)) {
+      await().atMost(TIMEOUT).until(session::queryReplicaWait);
+      assertThat(session.sendProbe()).succeedsWithin(TIMEOUT).isEqualTo(ProbeReply.ADMITTED);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .until(() -> !cluster.getAdmin().getStatus(NODE_1).processIdentity().isEmpty());
   }
 
   private void changeLoadUser(String sql) throws IOException {
