@@ -277,7 +277,7 @@ public final class ResourceModel {
     };
   }
 
-  /** The lower value is MySQL's under semi-sync; see journal/real-server-rounds.md. */
+  /** journal/real-server-rounds.md has the measurement of the lower value. */
   private static long getMinServerMillicores(TrialSettings settings) {
     return settings.failover().hasBuiltinManager() && settings.load().getPeakRate() <= 100
         ? 140
