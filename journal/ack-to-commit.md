@@ -52,7 +52,7 @@ The first trial of 0.3.0 did not end with `zero_loss`, and its recording was not
 
 ## Wrong guesses
 
-The earlier entry blamed the length of a burst of acks and the reconnects. Those affect a few entries per round, and the slowest 1% is about ten per round. Recompilation after a fault's new branches looked likely too, but
+The earlier entry blamed the length of a burst of acks and the reconnects. But a higher priority shortens neither, and it halved the tail. Recompilation after a fault's new branches looked likely too, but
 removing it changed little.
 
 ## What stands in the way
