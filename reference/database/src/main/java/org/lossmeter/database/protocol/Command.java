@@ -1,6 +1,5 @@
 package org.lossmeter.database.protocol;
 
-import java.nio.charset.StandardCharsets;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.runtime.RefusedCommandException;
 
@@ -36,9 +35,6 @@ public enum Command {
 
   private static final Command[] COMMANDS = values();
 
-  @SuppressWarnings("ImmutableEnumChecker") // No method changes or returns it.
-  private final byte[] nameBytes = name().getBytes(StandardCharsets.US_ASCII);
-
   private final int minArgumentCount;
   private final int maxArgumentCount;
 
@@ -63,13 +59,13 @@ public enum Command {
   }
 
   private boolean hasName(ByteSlices request) {
-    if (request.getLength(0) != nameBytes.length) {
+    String name = name();
+    if (request.getLength(0) != name.length()) {
       return false;
     }
-    byte[] array = request.getArray();
-    for (int index = 0; index < nameBytes.length; index++) {
+    for (int index = 0; index < name.length(); index++) {
       // Clearing bit 5 converts an ASCII letter to upper case.
-      if ((array[index] & ~0x20) != nameBytes[index]) {
+      if ((request.getArray()[index] & ~0x20) != name.charAt(index)) {
         return false;
       }
     }

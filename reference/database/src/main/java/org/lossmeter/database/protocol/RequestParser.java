@@ -25,8 +25,7 @@ public final class RequestParser {
   private static final int CONTENT_CARRIAGE_RETURN = 4;
   private static final int CONTENT_LINE_FEED = 5;
 
-  private final ByteSlices sharedRequest;
-  private ByteSlices request;
+  private final ByteSlices request = new ByteSlices();
 
   private byte[] input = NO_INPUT;
   private int inputOffset;
@@ -38,20 +37,7 @@ public final class RequestParser {
   private int number;
   private int contentOffset;
 
-  /**
-   * @param sharedRequest the buffer of every new request. It stays in the CPU's cache if all
-   *     parsers of a thread share it, and each must then call {@link #retainInput} before another
-   *     parses.
-   */
-  public RequestParser(ByteSlices sharedRequest) {
-    this.sharedRequest = sharedRequest;
-    this.request = sharedRequest;
-  }
-
-  /**
-   * Returns the last complete request. It is valid until the next {@link #parseRequest} of this
-   * parser and, without {@link #retainRequest}, of those that share its buffer.
-   */
+  /** Returns the last complete request, which is valid until the next {@link #parseRequest}. */
   public ByteSlices getRequest() {
     return request;
   }
@@ -70,20 +56,8 @@ public final class RequestParser {
     inputLength = unparsedLength + length;
   }
 
-  /** Copies the request, if it is still in the shared buffer. */
-  @SuppressWarnings("ReferenceEquality")
-  public void retainRequest() {
-    if (request == sharedRequest) {
-      request = new ByteSlices();
-      request.addSlices(sharedRequest);
-    }
-  }
-
-  /** Copies an incomplete request, and the unparsed input if it is still in the caller's array. */
+  /** Copies the unparsed input, if it is still in the caller's array. */
   public void retainInput() {
-    if (missingArgumentCount > 0) {
-      retainRequest();
-    }
     if (inputBorrowed && hasInput()) {
       input = takeInput();
       inputOffset = 0;
@@ -170,7 +144,6 @@ public final class RequestParser {
     if (number == 0) {
       throw new MalformedDataException("request has no command name");
     }
-    request = sharedRequest;
     request.clear();
     missingArgumentCount = number;
     availableBytes = maxRequestBytes;

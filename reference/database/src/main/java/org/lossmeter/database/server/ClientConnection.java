@@ -38,7 +38,7 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
   private final Channel channel;
   private final ServerLoop loop;
   private final CommandDispatcher dispatcher;
-  private final RequestParser parser;
+  private final RequestParser parser = new RequestParser();
   private final SendBuffer output = new SendBuffer();
   private final IoTask processTask = this::processRequests;
   private @Nullable ListRange unsentRange;
@@ -62,7 +62,6 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
     this.channel = channel;
     this.loop = loop;
     this.dispatcher = dispatcher;
-    this.parser = dispatcher.createParser();
   }
 
   /** {@code listener} may run on any thread. */
@@ -130,9 +129,6 @@ public final class ClientConnection extends DirectHandler implements WriteSessio
       }
     }
     parser.retainInput();
-    if (requestWaiting) {
-      parser.retainRequest();
-    }
     sendBuffer(output);
     if (!finished && readSuspended != parser.hasInput()) {
       readSuspended = parser.hasInput();

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import org.lossmeter.database.format.ByteSlices;
 import org.lossmeter.database.protocol.Command;
-import org.lossmeter.database.protocol.RequestParser;
 import org.lossmeter.database.replication.DatabaseNode;
 import org.lossmeter.database.replication.PrimaryRole;
 import org.lossmeter.database.runtime.RefusedCommandException;
@@ -30,7 +29,6 @@ public final class CommandDispatcher {
   private final RoleCommands roleCommands;
   private final ExportCommands exportCommands;
   private final ReplyMemory replyMemory;
-  private final ByteSlices sharedRequest = new ByteSlices();
   private final Set<ClientConnection> connections = new HashSet<>();
 
   public CommandDispatcher(
@@ -42,10 +40,6 @@ public final class CommandDispatcher {
     this.roleCommands = new RoleCommands(node, plan);
     this.exportCommands = new ExportCommands(node, loop);
     this.replyMemory = new ReplyMemory(loop);
-  }
-
-  RequestParser createParser() {
-    return new RequestParser(sharedRequest);
   }
 
   void addConnection(ClientConnection connection) {

@@ -31,8 +31,7 @@ class RequestParserTest {
       Resp.writeArrayHeader(input, request.size());
       request.forEach(argument -> Resp.writeBulk(input, argument));
     }
-    ByteSlices sharedRequest = new ByteSlices();
-    RequestParser parser = new RequestParser(sharedRequest);
+    RequestParser parser = new RequestParser();
     List<List<byte[]>> parsed = new ArrayList<>();
 
     byte[] bytes = input.toByteArray();
@@ -49,8 +48,6 @@ class RequestParserTest {
       }
       parser.retainInput();
       Arrays.fill(chunk, (byte) 0);
-      Arrays.fill(sharedRequest.getArray(), (byte) 0);
-      sharedRequest.clear();
     }
 
     assertThat(parsed).usingRecursiveComparison().isEqualTo(requests);
@@ -115,7 +112,7 @@ class RequestParserTest {
   }
 
   private static RequestParser createParser(byte[] input) {
-    RequestParser parser = new RequestParser(new ByteSlices());
+    RequestParser parser = new RequestParser();
     parser.addInput(input, input.length);
     return parser;
   }
