@@ -14,3 +14,4 @@ takes at least 32 KiB. The check now requires the larger of a node's need (conne
 The check still covers one trial: an agent needs about 80 more descriptors for each further trial that it runs at once.
 
 **Test.** `MultipartFileTest.descriptorCountDoesNotGrowWithTheLength` was the expected failure. `readsSucceedWhileAnotherThreadReleasesDescriptors` is new.
+Both of the finder's trials are refused at the old limit, and ran without exhausting the new one.

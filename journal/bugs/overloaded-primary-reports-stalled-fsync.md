@@ -11,4 +11,5 @@ the event loop's queue until the pass had ended. So the probes showed a growing 
 
 **Cost.** None measured.
 
-**Test.** `ServerLoopTest.shouldCompleteAnFsyncDuringOneLongPassOverTheSockets`.
+**Test.** `ServerLoopTest.shouldCompleteAnFsyncDuringOneLongPassOverTheSockets` failed without the fix. At 600,000 offered writes/s on two cores, both trials before the fix
+recorded `fsync_stalled`, and neither after it. The finder's one failover that was not flagged as unplanned was not investigated.
