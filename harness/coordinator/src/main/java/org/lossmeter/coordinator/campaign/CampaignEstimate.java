@@ -30,6 +30,7 @@ public final class CampaignEstimate {
   /** The search for the number of concurrent trials advances by this fraction of it. */
   private static final int SEARCH_STEP_DIVISOR = 100;
 
+  private final TrialShapes shapes = new TrialShapes();
   private final List<Shape> trialShapes;
   private final CampaignPlan plan;
   private final List<MachineLoad> machines;
@@ -40,7 +41,6 @@ public final class CampaignEstimate {
     this.plan = plan;
     this.machines = machines;
     this.limits = limits;
-    TrialShapes shapes = new TrialShapes();
     this.trialShapes = plan.trials().stream().map(shapes::estimateShape).toList();
     this.trialCounts = shapes.countShapes(plan.trials());
   }
@@ -163,12 +163,18 @@ public final class CampaignEstimate {
       schedules.put(
           shape, StartSchedule.compute(shape, trialCounts, limits.maxParallel(), machines));
     }
+    List<Shape> ordered =
+        StartOrder.predictOrder(
+                plan.trials(), shapes, limits.maxParallel(), Placer.sumCapacity(machines))
+            .stream()
+            .map(shapes::estimateShape)
+            .toList();
     StartRamp ramp =
         StartRamp.simulateStarts(
-            trialShapes.stream().limit(limits.maxParallel()).map(Shape::demand).toList(), machines);
+            ordered.stream().limit(limits.maxParallel()).map(Shape::demand).toList(), machines);
     Duration total =
         CampaignTimeline.computeDuration(
-            trialShapes, shape -> Objects.requireNonNull(schedules.get(shape)), ramp);
+            ordered, shape -> Objects.requireNonNull(schedules.get(shape)), ramp);
     return "Estimated duration there, without reruns: %s (%s), with up to %s at once."
         .formatted(
             formatHours(total),

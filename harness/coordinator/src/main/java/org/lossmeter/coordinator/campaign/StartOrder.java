@@ -40,6 +40,14 @@ final class StartOrder {
     this.maxParallel = maxParallel;
   }
 
+  /** Returns the order in which the {@code planned} trials start if none is rerun. */
+  static List<CampaignTrial> predictOrder(
+      List<CampaignTrial> planned, TrialShapes shapes, int maxParallel, Resources capacity) {
+    StartOrder order = new StartOrder(shapes, maxParallel);
+    planned.subList(0, order.findSortedStart(planned, capacity)).forEach(order::recordStart);
+    return order.sortTrials(planned, capacity);
+  }
+
   void recordStart(CampaignTrial trial) {
     startedRows.add(RowKey.of(trial));
   }

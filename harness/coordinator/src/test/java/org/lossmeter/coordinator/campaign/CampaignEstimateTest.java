@@ -23,7 +23,7 @@ class CampaignEstimateTest {
         .contains(
             "313 trials with 36,145 rounds",
             "finish in 8.00 hours: 43 trials at once",
-            "(8:53:44)");
+            "(8:31:51)");
   }
 
   @Test
@@ -34,7 +34,16 @@ class CampaignEstimateTest {
 
     assertThat(estimate)
         .contains("staggered starts that a smaller disk gets: 48 trials at once")
-        .contains("without reruns: 8.27 hours");
+        .contains("without reruns: 8.08 hours");
+  }
+
+  /** In the plan's order, the last trial would start after 56 minutes and take 78. */
+  @Test
+  void secondWaveHasOnlyTheShortestTrials() {
+    Resources capacity = new Resources(1_000_000, 4_000 * GIGABYTE, 10_000 * GIGABYTE);
+
+    assertThat(formatEstimate(capacity, new CampaignLimits(254, null)))
+        .contains("without reruns: 1.86 hours");
   }
 
   @Test
