@@ -60,4 +60,4 @@ These figures are from a five-minute `kill-9` trial of `e77c9385`, which used 36
 - The nodes' Java code took 56 s and their compiler 11, because they restart too often for [optimized code to repay its cost](jit-settings.md). This is the largest gap. It needs code
   that is compiled ahead of time.
 - The remaining roles are flat. Slower role polls between faults would save an estimated 0.7%, and were not built, because they change the timing of the evidence. The command parses
-  each history segment five times, which is 70% of its check and about 1% of a trial.
+  each history segment five times, which is 70% of its check and about 1% of a trial. That was [fixed](round-cost.md) before the release.
