@@ -149,7 +149,7 @@ final class RecordingPhase {
   private CompletableFuture<PrimaryRead.Result<FinalRead>> publishFailure(ReadFailure failure) {
     readFailure = failure;
     return sequence
-        .recordFailure(addFailure(failure))
+        .recordFinalFailure(addFailure(failure))
         .thenApply(unused -> PrimaryRead.Result.ofFailure(failure.invalidity()));
   }
 

@@ -42,6 +42,8 @@ import org.lossmeter.settings.RoundSchedule;
  */
 public final class RoundSequence {
   private static final LogKey<End> FAILED_END = new LogKey<>("rounds/failure", End.class);
+  private static final LogKey<SealedEnd> FAILED_FINAL_READ =
+      new LogKey<>("rounds/final-failure", SealedEnd.class);
 
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
@@ -86,6 +88,9 @@ public final class RoundSequence {
     }
   }
 
+  /** An end that is decided after the seal, when the ledger stores no {@link LargeValue}. */
+  record SealedEnd(End end) {}
+
   /** Adopts the rounds of earlier controllers. */
   public RoundSequence(
       TrialContext context,
@@ -115,7 +120,12 @@ public final class RoundSequence {
       addFinishedRound(report.get());
       restored = context.log().findRecovered(getRestoreKey()).orElse(null);
     }
-    publishedEnd = context.log().findRecovered(FAILED_END).orElse(null);
+    publishedEnd =
+        context
+            .log()
+            .findRecovered(FAILED_END)
+            .or(() -> context.log().findRecovered(FAILED_FINAL_READ).map(SealedEnd::end))
+            .orElse(null);
   }
 
   /** Returns the last finished round if its restore is due or under way, and otherwise null. */
@@ -232,7 +242,22 @@ public final class RoundSequence {
   }
 
   /** A replacement controller must not repeat an operation whose failure the agents hold. */
-  public CompletableFuture<End> recordFailure(End end) {
+  private CompletableFuture<End> recordFailure(End end) {
+    return decideFailure(end, () -> context.log().decideValue(FAILED_END, end));
+  }
+
+  /** Like {@link #recordFailure(End)}, after the seal. */
+  public CompletableFuture<End> recordFinalFailure(End end) {
+    return decideFailure(
+        end,
+        () ->
+            context
+                .log()
+                .decideValue(FAILED_FINAL_READ, new SealedEnd(end))
+                .thenApply(SealedEnd::end));
+  }
+
+  private CompletableFuture<End> decideFailure(End end, Supplier<CompletableFuture<End>> decision) {
     if (end.failure() == null) {
       return CompletableFuture.completedFuture(end);
     }
@@ -240,7 +265,7 @@ public final class RoundSequence {
     return context
         .monitor()
         .saveObservations()
-        .thenCompose(unused -> context.log().decideValue(FAILED_END, end))
+        .thenCompose(unused -> decision.get())
         .thenCompose(decided -> publishEnd(decided).thenApply(unused -> decided));
   }
 

@@ -2,6 +2,7 @@ package org.lossmeter.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -327,6 +328,9 @@ final class FakeTrial implements RecordingPort, ProgressPort {
 
   @Override
   public CompletableFuture<StoredRows> storeBytes(byte[] bytes) {
+    if (streamsReplayed) {
+      return CompletableFuture.failedFuture(new IOException("the ledger is sealed"));
+    }
     largeValueListener.run();
     storedBytes.add(bytes);
     StoredRows stored = new StoredRows("values", storedBytes.size() - 1, storedBytes.size());
