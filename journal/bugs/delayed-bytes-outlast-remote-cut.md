@@ -11,6 +11,14 @@ A trial with a power cut now also gets these proxies if one link can be slower t
 
 Moving the whole link to the target's machine was rejected: a replica can be the target too, and its delayed acks would then outlast its cut.
 
+**Measured.** Six async rounds each, at 1,000 writes a second with a delay of 100 ms, so about 100 writes should be lost. All agents ran on one host.
+
+| Placement | Writes lost in a round |
+|---|--:|
+| One agent | 89 to 105 |
+| Three agents, before | 23 to 88 |
+| Three agents, after | 88 to 107 |
+
 **Cost.** One port for each remote link, instead of one for each node. Replication between machines has one more hop in semi-sync trials that have both a power cut and a delay, which includes the varied presets.
 
 **Test.** `IngressProxyTest.remoteReplicaGetsNoDelayedByteAfterTheFlag`, which was expected to fail, `onlyTheSendersMachineDelaysAByte` and `IngressProxiesTest`.

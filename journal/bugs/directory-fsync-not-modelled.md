@@ -22,6 +22,8 @@
 | Any sync commits | PostgreSQL syncs its WAL for each commit, so nothing of it would ever be undone |
 | Moving deleted files to a hidden directory | A killed volume would leave it in the server's data |
 
+**Measured.** Cuts of all nodes under safe settings lost nothing in 6 rounds of PostgreSQL, 5 of MySQL and 6 of Redis. The volume does not record how many changes a cut undid, so these may have undone none.
+
 **Cost.** A deleted file's space returns up to 5 s later. At most 256 changes are undone, which bounds the descriptors; committing more cannot cause a loss. Attributes are still durable at once.
 
 **Test.** `PowerCutTest.changesOfNamesWithoutASyncAreUndone` replaces the expected failure. `syncOfMetadataCommitsEveryEarlierChangeOfAName` and `changeOfANameIsCommittedPeriodically` cover the commits.
