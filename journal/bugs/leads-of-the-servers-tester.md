@@ -7,7 +7,7 @@
 | Lead | Result |
 |---|---|
 | MariaDB's `disk-full` gives `damaged_node` | It did in 3 of 4 rounds, and the finding is true. Without lossmeter, a `KILL` of a commit that waited for space in the binary log of 10.11 rolled the row back. The log later held that statement, its GTID was counted, and `SHOW BINLOG EVENTS` failed |
-| `multi-machine-cut-misses-fsync` | SLOW |
+| `multi-machine-cut-misses-fsync` | Confirmed, and still open. On three agents at 10 writes a second, `remote_write` lost a write in only 1 of 5 rounds of `cluster-power-cut`. The counts are true, but the fault is weaker than on one machine. A delay of the fsyncs beyond the cut's lead of 200 ms is the fix to try |
 
 ## Only reasoned
 
