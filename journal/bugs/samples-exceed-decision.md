@@ -7,8 +7,10 @@
 **Cause.** A round's report goes to a ledger stream, and its decision only names the entries. But the end of the load and a failure that ends the rounds both contain the last report,
 and were ordinary decisions.
 
-**Fix.** Both are now large values too. No other decision holds samples.
+**Fix.** Both are now large values too. That [broke the failure of a final read](final-failure-after-seal.md), which is decided after the seal has closed the stream.
+
+**Still open.** That one decision holds the last round's samples again. It could omit the round, which the end of the load already stores. That was not tried.
 
 **Cost.** One more commit of the ledger at the end of the load.
 
-**Test.** `RoundsTest.noDecisionHoldsARoundsSamples`.
+**Test.** `RoundsTest.noDecisionHoldsARoundsSamples`, and the expected failure in `FinalReadTest`.

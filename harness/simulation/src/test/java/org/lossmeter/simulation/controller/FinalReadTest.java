@@ -3,11 +3,14 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.TrialRecord;
@@ -118,6 +121,27 @@ class FinalReadTest {
         () -> trial.cluster.setPrimary("database-2", 2, "process " + trial.readNodes.size());
 
     assertOutcomesRecordedWith(trial, Reason.FINAL_READ_FAILED);
+  }
+
+  /** A decision is limited to 1 MiB, and the samples are not. */
+  @Test
+  void decisionOfAFailedReadHoldsNoSamples() {
+    trial.electAt(13_000, "database-2", 2);
+    trial.readListener =
+        () -> {
+          throw new IllegalStateException("the table is missing");
+        };
+    assertOutcomesRecordedWith(trial, Reason.FINAL_READ_FAILED);
+
+    List<String> decisions =
+        trial.ledger.getDecisions().values().stream()
+            .map(DecisionCompression::decompressValue)
+            .map(value -> new String(value, StandardCharsets.UTF_8))
+            .toList();
+    KnownIssue.expectFailure(
+        "samples-exceed-decision",
+        "load_samples",
+        () -> assertThat(decisions).noneMatch(json -> json.contains("load_samples")));
   }
 
   @Test
