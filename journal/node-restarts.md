@@ -43,6 +43,8 @@ The two medians that rose include a trial on the slow cores, where the workers a
 **The gain is 0.5 to 1.0 µs, where 2 were the aim.** The larger heap costs the three nodes 20 to 40 MB. No trial of the night's length was measured.
 
 Async lost 62,079, 137,694 and 235,053 writes in two rounds of `replica-lag` before, and 55,685, 136,251 and 234,718 after, with the same seeds on shared cores.
+The oracle found no violation in `kill-9`, `power-cut`, `replica-lag` and `split-brain`, safe and async, at 20,000 writes/s with two trials on four busy cores. Every async trial lost writes.
+The first rounds of two safe trials were `insufficient_acks`: acks nearly stopped before the fault. The likely cause is the lack of CPU, because the async trial beside one of them had a p99 latency of 2.9 s. Alone on three cores, both were `zero_loss`.
 
 ## What did not help
 
