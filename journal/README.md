@@ -147,6 +147,12 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The length of a round on real servers](round-length.md)
 - [The SQL workers' CPU time per commit](sql-client-cpu.md)
 - [CPU and memory against 0.3.0](cpu-against-0.3.0.md)
+- [The end of a campaign](campaign-tail.md)
+- [The cost of a built-in node's restart](node-restarts.md)
+- [The worker's CPU](worker-cpu.md)
+- [The tail from ack to commit](ack-to-commit.md)
+- [The controller's cost per round and per second](round-cost.md)
+- [The cost of a round on real servers](real-server-rounds.md)
 - [Measurements that later ones replaced](earlier-measurements.md)
 
 ## Checking lossmeter itself
