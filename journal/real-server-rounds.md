@@ -61,7 +61,7 @@ Part of the lower cost per round comes from the longer campaign, which shares th
 The read took 1.2 µs per row while the agent was half idle. A server writes at most 64 KiB to a connection in each pass of its event loop, and under load a pass takes milliseconds and includes an fsync.
 Four connections thus got under a million rows per second, whatever the size of their pages.
 
-A read of started servers now has 32 connections on the same four threads, with the same 8 MiB outstanding. A list's requested part doubles with each full last page, so that the connections share the hottest list,
+A read of started servers now has up to 32 connections ([fewer under a low `maxclients`](bugs/redis-read-exceeds-maxclients.md)) on the same four threads, with the same 8 MiB outstanding. A list's requested part doubles with each full last page, so that the connections share the hottest list,
 which has 8% of the rows. Values reach the checker in batches, which halved the reading threads' CPU time.
 
 `benchmarks/server_rounds.py valkey --writes 12000000 --rounds 5` ran once on each version, one after the other, on 4 cores of an overloaded machine with a shared disk. Both found the 20 deleted rows in their round.

@@ -41,7 +41,8 @@ final class RedisRowReader implements RowReader {
   static final int MAX_BUFFERED_BYTES = THREAD_COUNT * THREAD_BYTES;
 
   private final RedisConnector connector;
-  private final int connectionCount;
+  private final int maxConnectionCount;
+  private final int loadClientCount;
   private final int batchRowCount;
   private final int firstPageRowCount;
 
@@ -53,10 +54,11 @@ final class RedisRowReader implements RowReader {
 
   RedisRowReader(AdapterContext context) {
     connector = new RedisConnector(context);
-    connectionCount =
+    loadClientCount = context.plan().settings().load().countClientSlots();
+    maxConnectionCount =
         context.plan().settings().database().cluster() == null ? CONNECTIONS_PER_THREAD : 1;
     int valueBytes = RedisAdapter.computeMaxValueBytes(context.plan().settings().load());
-    batchRowCount = Math.max(1, THREAD_BYTES / connectionCount / valueBytes);
+    batchRowCount = Math.max(1, THREAD_BYTES / maxConnectionCount / valueBytes);
     firstPageRowCount = Math.max(1, FIRST_PAGE_BYTES / valueBytes);
   }
 
@@ -80,25 +82,56 @@ final class RedisRowReader implements RowReader {
     connector
         .runQuery(node, TIMEOUT, connector::scanKeys)
         .forEach(key -> pages.add(new Page(key, 0, firstPageRowCount, /* last= */ true)));
+    int connectionCount = selectConnectionCount(node);
     ParallelReads.readPartitions(
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,
-        sink -> connectAndRead(node, new ArrayDeque<>(), pages, sink));
+        sink -> connectAndRead(node, connectionCount, List.of(), pages, sink));
   }
 
-  /** Adds connections to {@code streams} until it has all of them, and then reads. */
+  /**
+   * Returns the number of connections per thread, which is at least 1. Of the free slots under
+   * {@code maxclients}, each load client keeps one for a reconnect. Half of the rest remain for
+   * replicas, Sentinels and polls.
+   */
+  private int selectConnectionCount(String node) throws IOException {
+    if (maxConnectionCount == 1) {
+      return 1;
+    }
+    ServerInfo info =
+        connector.runQuery(node, TIMEOUT, jedis -> ServerInfo.parseReply(jedis.info("clients")));
+    long spareCount =
+        info.getNumber("maxclients") - info.getNumber("connected_clients") - loadClientCount;
+    return (int) Math.max(1, Math.min(maxConnectionCount, spareCount / 2 / THREAD_COUNT));
+  }
+
+  /**
+   * Opens connections until there are {@code connectionCount} or the server refuses a further one,
+   * and then reads.
+   */
   private void connectAndRead(
-      String node, Deque<ListStream> streams, Deque<Page> pages, RowSink sink) throws IOException {
-    if (streams.size() == connectionCount) {
-      readPages(streams, pages, sink);
-    } else if (!pages.isEmpty()) {
-      connector.runOnSocket(
-          node,
-          TIMEOUT,
-          socket -> {
-            streams.add(new ListStream(socket));
-            connectAndRead(node, streams, pages, sink);
-          });
+      String node, int connectionCount, List<ListStream> streams, Deque<Page> pages, RowSink sink)
+      throws IOException {
+    if (streams.size() < connectionCount && !pages.isEmpty()) {
+      List<ListStream> extended = new ArrayList<>(streams);
+      try {
+        connector.runOnSocket(
+            node,
+            TIMEOUT,
+            socket -> {
+              extended.add(new ListStream(socket));
+              connectAndRead(node, connectionCount, extended, pages, sink);
+            });
+        return;
+      } catch (IOException e) {
+        // A failure after the login may have dropped pages.
+        if (streams.isEmpty() || extended.size() > streams.size()) {
+          throw e;
+        }
+      }
+    }
+    if (!streams.isEmpty()) {
+      readPages(new ArrayDeque<>(streams), pages, sink);
     }
   }
 

@@ -54,9 +54,12 @@ class RedisRoundsTest {
   }
 
   /** The lengths are around the ends of pages, and the last list spans many connections. */
-  @Test
-  void readsEachValueOfListsOfAnyLengthOnce(@TempDir Path directory) throws IOException {
-    cluster.startCluster(directory, "valkey");
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 16})
+  void readsEachValueOfListsOfAnyLengthOnceWithinMaxclients(int maxClients, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(
+        directory, "valkey", "database.settings={maxclients: %d}".formatted(maxClients));
     String attemptId = cluster.getContext().plan().attemptId();
     RedisConnector connector = new RedisConnector(cluster.getContext());
     IdentitySet expected = new IdentitySet();
@@ -81,6 +84,7 @@ class RedisRoundsTest {
     assertThat(rows.finish())
         .isEqualTo(
             new RowScan(expected, new IdentitySet(), List.of(), 0, expected.getCardinality()));
+    assertThat(connector.queryInfo(NODE_1).getText("rejected_connections")).isEqualTo("0");
   }
 
   @ParameterizedTest
