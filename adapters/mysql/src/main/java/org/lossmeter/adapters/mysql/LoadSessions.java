@@ -24,8 +24,10 @@ final class LoadSessions {
   /** How long a connection, which may be an administrator's, may take to name its account. */
   private static final Duration LOGIN_TIMEOUT = Duration.ofMillis(100);
 
-  /** Keeps a reader of the variables from seeing the temporary wait point. */
-  static final String LOCK_WAIT_POINT = "DO GET_LOCK('lossmeter.wait_point', 3)";
+  /** Keeps a reader of the variables from seeing a temporary value, such as the wait point. */
+  static final String GET_VARIABLES_LOCK = "GET_LOCK('lossmeter.wait_point', 3)";
+
+  static final String LOCK_WAIT_POINT = "DO " + GET_VARIABLES_LOCK;
 
   /** Tells the sessions of an attempt's load and polls from those of other clients. */
   static final String LOCK_ACTIVITY =

@@ -34,9 +34,13 @@ class MysqlClusterAdmin implements ClusterAdmin {
   static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ROTATION_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Short, because the failover manager cannot probe or fence a node during its repoint. */
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
   final AdapterContext context;
   final Flavor flavor;
   final SqlSessionPool pool;
+  final ThreadPoolDrain threadPoolDrain;
   private final ClusterChecks checks;
   private final boolean restrictsConfirmations;
   private final boolean awaitsReplicaSet;
@@ -48,6 +52,7 @@ class MysqlClusterAdmin implements ClusterAdmin {
     this.flavor = flavor;
     SqlConnector connector = MysqlConnector.forAdmin(context);
     pool = new SqlSessionPool(connector);
+    threadPoolDrain = new ThreadPoolDrain(context.plan(), pool);
     checks = new ClusterChecks(context, flavor, connector);
     TrialSettings settings = context.plan().settings();
     ReplicationMode mode = settings.replication().mode();
@@ -191,6 +196,7 @@ class MysqlClusterAdmin implements ClusterAdmin {
           }
           attachReplica(server, primary);
         });
+    threadPoolDrain.drainForNewReplica(primary, DRAIN_TIMEOUT);
   }
 
   /** Makes a node without a replication channel follow {@code primary}. */

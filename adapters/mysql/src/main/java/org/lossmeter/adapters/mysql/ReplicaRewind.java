@@ -482,6 +482,7 @@ final class ReplicaRewind implements AutoCloseable {
    * until each client's commit in progress is complete, and returns the GTIDs of {@code server}.
    */
   private GtidPosition awaitCommits(String server) throws IOException {
+    admin.threadPoolDrain.drainBlockedCommits(server, TIMEOUT);
     return pool.runQuery(
         server,
         TIMEOUT,

@@ -140,6 +140,7 @@ final class ToolManagedAdmin extends MysqlClusterAdmin {
           new SourceFlag(session).clearIfSuspended();
           attachReplica(server, primary);
         });
+    threadPoolDrain.drainForNewReplica(primary, DRAIN_TIMEOUT);
   }
 
   @Override
