@@ -147,6 +147,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The length of a round on real servers](round-length.md)
 - [The SQL workers' CPU time per commit](sql-client-cpu.md)
 - [CPU and memory against 0.3.0](cpu-against-0.3.0.md)
+- [Density and the start of a campaign](density.md)
 - [The end of a campaign](campaign-tail.md)
 - [The cost of a built-in node's restart](node-restarts.md)
 - [The worker's CPU](worker-cpu.md)

@@ -71,8 +71,9 @@ and one that was unreachable in the last ten minutes waits for two such turns.
 | 1, on a busy machine | 3 | 3 | 122 s | 393 s (386) | 29 of 30 |
 | 8, on `660b74c7` | 24 | 23 | 168 s | Interrupted at 475 s (434) | 234 of 237 |
 
-That is 1.39 cores per trial, with 24 of 32 cores busy. The 24th trial waited for another's end, and we did not keep the evidence of why. One possible cause is that the ledger nodes of
-late trials take the emptiest machine, which is the one that still waits for its last trial.
+That is 1.39 cores per trial, with 24 of 32 cores busy. The 24th trial waited for another's end, and we did not keep the evidence of why. One cause showed in a test with 40 machines, where only 115 of 120 trials
+fitted: the ledger nodes of late trials took the emptiest machine, which was the one that still waited for its last trial. They now take leftover capacity once every machine has a trial. The same test
+passed on 8 machines without that change, so it may not explain this run, which was not repeated.
 
 ## What stands in the way
 

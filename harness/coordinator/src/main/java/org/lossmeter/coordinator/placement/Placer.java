@@ -128,7 +128,9 @@ public final class Placer {
       List<IdealPlacement> ideals, List<MachineLoad> machines, double meanUtilization) {
     List<Placement> dedicated =
         packTrials(ideals, machines, meanUtilization, LedgerPolicy.DEDICATED);
-    boolean overlaps = hasTrialBesideManyLedgerNodes(dedicated);
+    boolean overlaps =
+        machines.stream().allMatch(MachineLoad::hasDataPath)
+            || hasTrialBesideManyLedgerNodes(dedicated);
     if (!hasCompactTrial(ideals) || (dedicated.size() == ideals.size() && !overlaps)) {
       return dedicated;
     }

@@ -28,6 +28,7 @@ import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.settings.CampaignLoader;
 import org.lossmeter.settings.NetworkCapacity;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.SettingsLoader;
 
 /** Places one repeat of the night on machines with 2 cores, 8 GiB of memory and 24 GiB of disk. */
 class NightPlacementTest {
@@ -120,6 +121,33 @@ class NightPlacementTest {
   }
 
   @Test
+  void keepsRoomForTheLastTrialOnAMachineThatIsMeasuredLate() {
+    TrialDemand trial =
+        ResourceModel.estimateDemand(
+            SettingsLoader.load(
+                null,
+                List.of(
+                    "load.rate=60000", "load.clients=400", "load.duration=270s", "fault.count=10"),
+                2));
+    List<MachineLoad> machines = createMachines(40, 4, 40);
+    for (Placement placement :
+        Placer.placeTrials(Collections.nCopies(120, trial).iterator(), machines).subList(0, 80)) {
+      machines = placement.addReservations(machines);
+    }
+
+    for (int startedCount = 80; startedCount < 120; startedCount++) {
+      List<MachineLoad> limited = new ArrayList<>(machines);
+      for (int index = startedCount - 79; index < limited.size(); index++) {
+        limited.set(index, limited.get(index).withMeasuredLimit(0.75));
+      }
+      List<Placement> placements =
+          Placer.placeTrials(Collections.nCopies(120 - startedCount, trial).iterator(), limited);
+      assertThat(placements).as("after %s trials", startedCount).hasSize(1);
+      machines = placements.get(0).addReservations(machines);
+    }
+  }
+
+  @Test
   void givesLedgerNodesTheirOwnMachinesIfThoseAreFree() {
     List<Placement> placements =
         Placer.placeTrials(
@@ -151,7 +179,7 @@ class NightPlacementTest {
     MachineLoad machine = createMachines(1).get(0).withReserved(new Resources(30, 0, 0));
     UsageWindow window = new UsageWindow();
     for (int index = 0; index < 20; index++) {
-      window.addSample(/* usedShare= */ 0.1, /* weight= */ 1, machine);
+      window.addSample(/* usedShare= */ 0.25, /* weight= */ 1, machine);
     }
 
     assertThat(Placer.countConcurrentTrials(trials.get(0), List.of(window.applyLimit(machine)), 1))
