@@ -135,9 +135,12 @@ final class ClusterRestore {
         .thenRun(() -> startNanos = timers.getNanos());
   }
 
-  /** Saves the damage that the hook may erase. A node whose read hangs is restored unchecked. */
+  /**
+   * Saves the damage that the hook may erase. A node whose read hangs is restored unchecked. Only
+   * the agent that runs the hook knows whether it has started, so that agent reads the node.
+   */
   private CompletableFuture<?> checkReplica(String node) {
-    AgentPort agent = context.agents().getHost(node);
+    AgentPort agent = context.agents().getLocalAgent();
     return context
         .timers()
         .awaitReply(agent.checkReplica(roundNumber, node, read.node(), cursor, expected), timeout)
@@ -301,7 +304,11 @@ final class ClusterRestore {
   private CompletableFuture<Void> saveAndFail(Throwable failure) {
     List<String> nodes =
         context.plan().getProcesses(Role.DATABASE).stream().map(ProcessPlan::name).toList();
-    return Futures.awaitAll(context.agents().getHosts(nodes).stream().map(this::saveObservations))
+    List<AgentPort> agents =
+        hookedRestore == null
+            ? context.agents().getHosts(nodes)
+            : List.of(context.agents().getLocalAgent());
+    return Futures.awaitAll(agents.stream().map(this::saveObservations))
         .exceptionally(unreachable -> null)
         .thenCompose(unused -> restoreLog.awaitDecisions())
         .thenCompose(unused -> CompletableFuture.failedFuture(failure));

@@ -85,6 +85,19 @@ class ClusterHooksTest {
     assertThat(startedHooks).containsExactly("stop", RESTORE_HOOK, "stop");
   }
 
+  @Test
+  void agentThatRunsTheRestoreHookChecksTheReplicas() {
+    scriptHooks(0, 0);
+    trial.moveToOwnAgent("database-3");
+    List<String> checkedNodes = new ArrayList<>();
+    trial.agent.replicaListener = (node, expected) -> checkedNodes.add(node);
+
+    trial.runToRecording();
+
+    assertThat(checkedNodes).containsExactly("database-1", "database-3");
+    assertThat(startedHooks).containsExactly("stop", RESTORE_HOOK, "stop");
+  }
+
   private void scriptHooks(long restoreSeconds, long catchUpSeconds) {
     trial.agent.hookRunner =
         hook -> {
