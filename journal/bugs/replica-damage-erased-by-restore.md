@@ -17,7 +17,7 @@ by the faulted primary's own process and term. `DamageCheck` reads the node, for
 | A probe that the faulted primary acknowledged and the settled one lacks | It is past the fork |
 | Another write of this round that the settled primary lacks, and every required probe | The same. Without the second condition, a node that lost the end of its log and then took writes would count |
 | A later required probe of the same client, without `load.retries` | The gap precedes that probe |
-| A later required row of the same application client, and every required probe | The same, unless the node stopped between two reordered commits at the fault. A real trial needed this row: under sync replication, the former primary had no write that its successor lacked |
+| A later required row of the same application client, and every required probe | The same, if the node [cannot have stopped between two reordered commits](reordered-commit-false-damage.md). A real trial needed this row: under sync replication, the former primary had no write that its successor lacked |
 
 A second read must confirm the result, because a read is no snapshot. No read counts that ends after the round's hook has started, because a reload brings rows in any order.
 

@@ -70,6 +70,7 @@ public record DamageCheck(
     // The probes show the node's progress, so they are read first.
     IdentitySet probes = readProbes();
     return expected.findMissingRows(
+        node,
         probes.union(readApplicationRows()),
         createSlots(),
         /* ordered= */ context.plan().settings().load().retries() == 0);

@@ -3,9 +3,9 @@ package org.lossmeter.adapter;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
@@ -22,20 +22,34 @@ import org.lossmeter.recording.RowScan;
  * @param witnesses probes that follow all of {@code required} in any log that has them
  * @param abandoned the round's writes that the settled primary lacks
  * @param recent the writes of the round
+ * @param probesAfterFault the round's probes that were sent after the fault's marker
+ * @param faultedNode the primary at that marker, or the empty string
  */
 public record ExpectedRows(
-    IdentitySet required, IdentitySet witnesses, IdentitySet abandoned, IdentitySet recent) {
+    IdentitySet required,
+    IdentitySet witnesses,
+    IdentitySet abandoned,
+    IdentitySet recent,
+    IdentitySet probesAfterFault,
+    String faultedNode) {
   public static ExpectedRows createEmpty() {
     return new ExpectedRows(
-        new IdentitySet(), new IdentitySet(), new IdentitySet(), new IdentitySet());
+        new IdentitySet(),
+        new IdentitySet(),
+        new IdentitySet(),
+        new IdentitySet(),
+        new IdentitySet(),
+        "");
   }
 
   /**
-   * Returns the required rows that a node with {@code stored} lacks although it is past them.
+   * Returns the required rows that {@code node}, which has {@code stored}, lacks although it is
+   * past them.
    *
    * @param ordered whether each client's acknowledged probes were committed in sequence
    */
-  public IdentitySet findMissingRows(IdentitySet stored, ClientSlots slots, boolean ordered) {
+  public IdentitySet findMissingRows(
+      String node, IdentitySet stored, ClientSlots slots, boolean ordered) {
     IdentitySet absent = required.subtract(stored);
     IdentitySet absentProbes = slots.selectProbeWrites(absent);
     // A node that lost the end of its log, and then took writes, also lacks required probes.
@@ -51,15 +65,19 @@ public record ExpectedRows(
         passed.add(clientId, 1, present.getRanges(clientId).getMaximum());
       }
     }
-    return absent.intersect(passed);
+    IdentitySet gaps = absent.intersect(passed);
+    // A replica can stop after the last required probe, between two reordered commits.
+    boolean pastMarker = node.equals(faultedNode) || !probesAfterFault.intersect(stored).isEmpty();
+    return pastMarker ? gaps : gaps.subtract(slots.selectApplicationWrites(recent));
   }
 
   public byte[] encodeRows() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream output = new GZIPOutputStream(bytes)) {
-      for (IdentitySet rows : List.of(required, witnesses, abandoned, recent)) {
+    try (DataOutputStream output = new DataOutputStream(new GZIPOutputStream(bytes))) {
+      for (IdentitySet rows : List.of(required, witnesses, abandoned, recent, probesAfterFault)) {
         RowScan.of(rows).writeTo(output);
       }
+      output.writeUTF(faultedNode);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -68,13 +86,16 @@ public record ExpectedRows(
 
   /** Reverses {@link #encodeRows}. */
   public static ExpectedRows decodeRows(byte[] bytes) throws IOException {
-    try (InputStream input =
-        new BufferedInputStream(new GZIPInputStream(new ByteArrayInputStream(bytes)))) {
+    try (DataInputStream input =
+        new DataInputStream(
+            new BufferedInputStream(new GZIPInputStream(new ByteArrayInputStream(bytes))))) {
       return new ExpectedRows(
           RowScan.readFrom(input).valid(),
           RowScan.readFrom(input).valid(),
           RowScan.readFrom(input).valid(),
-          RowScan.readFrom(input).valid());
+          RowScan.readFrom(input).valid(),
+          RowScan.readFrom(input).valid(),
+          input.readUTF());
     }
   }
 }

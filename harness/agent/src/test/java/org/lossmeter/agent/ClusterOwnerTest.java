@@ -215,7 +215,8 @@ class ClusterOwnerTest extends AgentFixture {
     Files.createFile(directory.resolve(FakeObserver.PRIMARIES_FILE));
     IdentitySet required = new IdentitySet();
     required.add(1, 1, 1);
-    byte[] expected = new ExpectedRows(required, required, required, required).encodeRows();
+    byte[] expected =
+        new ExpectedRows(required, required, required, required, required, SHELL).encodeRows();
 
     api.checkReplica(ATTEMPT_ID, 1, SHELL, APPENDER, "", expected).join();
     FakeAdapter.readListener = () -> runRestoreHook(2);

@@ -51,7 +51,12 @@ record SharedHistory(
       }
     }
     return new ExpectedRows(
-        required, witnesses, outcomes.getIssued().subtract(verified), outcomes.getIssued());
+        required,
+        witnesses,
+        outcomes.getIssued().subtract(verified),
+        outcomes.getIssued(),
+        slots.selectProbeWrites(recent.subtract(beforeFault)),
+        faulted.map(AckOrigin::node).orElse(""));
   }
 
   /** Returns the origin of most acks before the fault. */

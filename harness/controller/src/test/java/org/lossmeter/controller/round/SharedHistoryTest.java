@@ -74,6 +74,21 @@ class SharedHistoryTest {
   }
 
   @Test
+  void replicaThatStoppedBetweenReorderedCommitsIsNotDamaged() throws IOException {
+    outcomes.addAcks(1, 11, 22, FIRST);
+    outcomes.addAcks(1, 23, 40, SECOND);
+    addApplicationAcks(FIRST.node(), 11, 20);
+    IdentitySet earlierGap = createRange(2, 4, 4);
+    IdentitySet gap = createRange(2, 19, 19);
+
+    assertThat(findMissingRows("database-3", createRows(20, 20).subtract(gap)))
+        .isEqualTo(new IdentitySet());
+    assertThat(findMissingRows("database-3", createRows(20, 20).subtract(earlierGap)))
+        .isEqualTo(earlierGap);
+    assertThat(findMissingRows("database-3", createRows(21, 20).subtract(gap))).isEqualTo(gap);
+  }
+
+  @Test
   void lastProbesShowThatANodeHasCaughtUpWithoutAFailover() throws IOException {
     outcomes.addAcks(1, 11, 40, FIRST);
     addApplicationAcks(FIRST.node(), 11, 40);
@@ -117,12 +132,16 @@ class SharedHistoryTest {
   }
 
   private IdentitySet findMissingRows(IdentitySet stored) throws IOException {
+    return findMissingRows(FIRST.node(), stored);
+  }
+
+  private IdentitySet findMissingRows(String node, IdentitySet stored) throws IOException {
     IdentitySet recent = createRows(40, 40).subtract(createRows(10, 10));
     ExpectedRows expected =
         new SharedHistory(SLOTS, verified, recent, createRows(20, 20), outcomes)
             .deriveExpectedRows();
     return ExpectedRows.decodeRows(expected.encodeRows())
-        .findMissingRows(stored, SLOTS, /* ordered= */ true);
+        .findMissingRows(node, stored, SLOTS, /* ordered= */ true);
   }
 
   private static IdentitySet createRows(long lastProbe, long lastApplicationWrite) {
