@@ -10,11 +10,11 @@
 as 0.4.0 did, would pool the rounds of an edited configuration and so allow a false `yes`, which is worse.
 
 **Fix.** While the program runs, its worker polls the size and time of each named file that is no program. One that is created, changes at the program's start or exit, or changes three times is an output.
-The digest is needed at set-up, so the result must outlast the trial: it is an empty marker file beside the output, whose time is renewed during each run. An edit after that time, or a run that
-leaves the file unchanged, makes it an input again, so a wrong guess does not last.
+The digest is needed at set-up, so the result must outlast the trial: it is a marker beside the output. An edit between runs, or a run that
+leaves the file unchanged, makes it an input again, so a wrong guess does not last. The first marker [dropped the user's content from the version](rewritten-input-pools-versions.md).
 
 **Rejected.** `/proc/PID/fd` misses a program that opens its file for each line. An overlay mount needs root. Extended attributes are missing on some file systems, and a local agent's directory does not outlast its run.
 
-**Cost.** A marker file in the user's directory. An output that exists before the first trial gives the trials that start before its first change a version of their own. An input with an output's name is not part of the version.
+**Cost.** A marker in the user's directory. An output that exists before the first trial gives the trials that start before its first change a version of their own. An input with an output's name is not part of the version.
 
 **Tests.** `LocalConfigurationTest.applicationsDigestOmitsAnOutputOfAnyName` and `existingFileIsAnOutputOnlyIfItKeepsChangingUnderLoad`, and `ApplicationProcessTest.fileThatTheProgramWritesKeepsItsVersion`.

@@ -86,10 +86,10 @@ public record Application(
             file.isEmpty()
                 ? argument
                 : argument.substring(0, argument.length() - removeOption(argument).length())
-                    + Sha256.computeHex(file.get()));
+                    + hashFile(file.get()));
       }
       for (Path file : listReferences(unused -> {})) {
-        words.add(Sha256.computeHex(file));
+        words.add(hashFile(file));
       }
     } catch (IOException e) {
       throw new UsageException("cannot read a file of applications." + name + ".command: " + e, e);
@@ -128,7 +128,7 @@ public record Application(
         unused -> false,
         path -> {
           pathListener.accept(path);
-          return ProgramFiles.isInput(path) && !ProgramOutputs.isOutput(path);
+          return ProgramFiles.isInput(path) && !isOutput(path);
         });
   }
 
@@ -144,11 +144,24 @@ public record Application(
     return argument.replaceFirst("^-[\\w-]+=", "");
   }
 
+  /** Returns whether the program has written all the content of {@code file}. */
+  private static boolean isOutput(Path file) {
+    return new OutputMarker(file).readBaseline().filter(String::isEmpty).isPresent();
+  }
+
+  /**
+   * A file that the program rewrites stands for the user's content. The prefix keeps an edit that
+   * was taken for the program's write from pooling with the trials before it.
+   */
+  private static String hashFile(Path file) throws IOException {
+    Optional<String> baseline = new OutputMarker(file).readBaseline();
+    return baseline.isPresent() ? "rewritten:" + baseline.get() : Sha256.computeHex(file);
+  }
+
   private static boolean isInputArgument(Path file) {
     return Files.isRegularFile(file)
         && (Files.isExecutable(file)
-            || !(ProgramFiles.isOutputName(String.valueOf(file.getFileName()))
-                || ProgramOutputs.isOutput(file)));
+            || !(ProgramFiles.isOutputName(String.valueOf(file.getFileName())) || isOutput(file)));
   }
 
   /** Returns the version of the statements and of a result of {@link #hashCommand}. */

@@ -31,7 +31,9 @@ public final class ProgramFiles {
       Pattern.compile(".*\\.(" + MODULE_EXTENSIONS + "|(ba)?sh|jar|dll)");
   private static final Pattern INPUT_NAME =
       Pattern.compile(
-          CODE_NAME.pattern() + "|.*\\.(sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)");
+          CODE_NAME.pattern()
+              + "|.*\\.(sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)"
+              + "|.*\\.(in|te?mpl|tpl|template|j2|jinja2?|erb|dist|example|sample)");
 
   private static final Pattern OUTPUT_NAME =
       Pattern.compile(

@@ -1,59 +1,71 @@
 package org.lossmeter.settings;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.apache.commons.io.FileUtils;
+import java.util.Optional;
+import org.lossmeter.common.Sha256;
+import org.lossmeter.settings.OutputMarker.Version;
 
 /**
- * Observes which of the files that an application names it writes, so that its digest omits them.
- * Each gets an empty marker file beside it. A change of the file after the marker's modification
- * time was made while no program ran, and makes the file an input again. Not thread-safe.
+ * Observes which of the files that an application names it writes, and gives each an {@link
+ * OutputMarker}. The program may also read such a file, so the marker keeps the digest of the
+ * content that the user last gave it. Not thread-safe.
  */
 public final class ProgramOutputs {
-  /** Covers the writes until the marker's next renewal, which another trial's set-up may see. */
-  private static final Duration LEASE = Duration.ofSeconds(5);
-
   /** Fewer changes under load may be an edit of the program's configuration. */
   private static final int MIN_CHANGE_COUNT = 3;
 
   private final List<ObservedFile> files = new ArrayList<>();
 
-  /** A missing file has the size and the time 0. */
-  private record Version(long size, long modifiedMillis) {
-    static Version readVersion(Path path) {
-      File file = path.toFile();
-      return new Version(file.length(), file.lastModified());
-    }
-  }
-
   private static final class ObservedFile {
     final Path path;
+    final OutputMarker marker;
+    final String baseline;
     Version version;
     boolean output;
     int changeCount;
+    int changeCountUnderLoad;
 
-    ObservedFile(Path path) {
+    ObservedFile(Path path) throws IOException {
       this.path = path;
+      marker = new OutputMarker(path);
       version = Version.readVersion(path);
-      output = isOutput(path);
+      Optional<String> recorded = marker.readBaseline();
+      output = recorded.isPresent();
+      if (output) {
+        baseline = recorded.get();
+        marker.renewLease(baseline, version);
+      } else {
+        marker.deleteMarker();
+        baseline = Files.isRegularFile(path) && version.size() > 0 ? Sha256.computeHex(path) : "";
+      }
+    }
+
+    /** Returns whether the program has not written the file, or the user may have edited it. */
+    boolean mayBeInput() {
+      return changeCount == 0
+          || (!baseline.isEmpty()
+              && changeCountUnderLoad > 0
+              && changeCountUnderLoad < MIN_CHANGE_COUNT);
     }
   }
 
   public ProgramOutputs(Collection<Path> paths) {
-    paths.forEach(path -> files.add(new ObservedFile(path)));
+    for (Path path : paths) {
+      try {
+        files.add(new ObservedFile(path));
+      } catch (IOException unreadable) {
+        // A file without a marker counts as an input, which can only prevent pooling.
+      }
+    }
   }
 
   /**
-   * Marks each file that was created, or has changed repeatedly, and renews the markers.
+   * Marks each file that was created, or has changed repeatedly, and renews the leases.
    *
    * @param startingOrStopping whether the program has given no answer yet or is exiting, so that a
    *     single change counts too
@@ -64,43 +76,24 @@ public final class ProgramOutputs {
       if (!version.equals(file.version)) {
         boolean created = file.changeCount == 0 && file.version.modifiedMillis() == 0;
         file.changeCount++;
+        file.changeCountUnderLoad += startingOrStopping ? 0 : 1;
         file.version = version;
         file.output |= created || startingOrStopping || file.changeCount >= MIN_CHANGE_COUNT;
       }
       if (file.output && Files.isRegularFile(file.path)) {
-        renewMarker(file.path);
+        file.marker.renewLease(file.baseline, version);
       }
     }
   }
 
-  /**
-   * Call it after the program's last exit. A file that it has not changed may have been marked for
-   * an edit, so it is an input again.
-   */
-  public void unmarkUnchangedFiles() {
+  /** Call it after the program's last exit. Any later change of a file is then an edit. */
+  public void finishObservation() {
     for (ObservedFile file : files) {
-      if (file.output && file.changeCount == 0) {
-        FileUtils.deleteQuietly(resolveMarker(file.path).toFile());
+      if (file.output && file.mayBeInput()) {
+        file.marker.deleteMarker();
+      } else if (file.output) {
+        file.marker.releaseLease();
       }
     }
-  }
-
-  static boolean isOutput(Path file) {
-    long markerMillis = resolveMarker(file).toFile().lastModified();
-    return markerMillis > 0 && file.toFile().lastModified() <= markerMillis;
-  }
-
-  private static void renewMarker(Path file) {
-    Path marker = resolveMarker(file);
-    try {
-      Files.write(marker, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-      Files.setLastModifiedTime(marker, FileTime.from(Instant.now().plus(LEASE)));
-    } catch (IOException e) {
-      // The file then counts as an input, which can only prevent pooling.
-    }
-  }
-
-  private static Path resolveMarker(Path file) {
-    return file.resolveSibling("." + file.getFileName() + ".lossmeter-output");
   }
 }

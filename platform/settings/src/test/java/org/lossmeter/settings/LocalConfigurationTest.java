@@ -7,6 +7,7 @@ import static org.lossmeter.settings.SettingsFixtures.assertRefused;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.KnownIssue;
+import org.lossmeter.common.Sha256;
 import org.lossmeter.common.UsageException;
 
 class LocalConfigurationTest {
@@ -87,18 +89,86 @@ class LocalConfigurationTest {
     ProgramOutputs outputs = application.createOutputObserver();
 
     for (String content : List.of("12", "123", "1234")) {
-      assertThat(application.hashCommand()).doesNotContain("payments.csv");
+      assertThat(application.hashCommand()).contains(Sha256.computeHex(file));
       Files.writeString(file, content);
       outputs.pollFiles(/* startingOrStopping= */ false);
     }
 
-    outputs.unmarkUnchangedFiles();
-    assertThat(application.hashCommand()).contains("payments.csv");
+    outputs.finishObservation();
+    assertThat(application.hashCommand()).doesNotContain(Sha256.computeHex(file));
 
-    application.createOutputObserver().unmarkUnchangedFiles();
+    application.createOutputObserver().finishObservation();
     assertThat(application.hashCommand())
         .as("after a run that left it")
-        .doesNotContain("payments.csv");
+        .contains(Sha256.computeHex(file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pool.conf", "payments.csv"})
+  void rewrittenFileHasTheVersionOfItsLastEdit(String name) throws IOException {
+    Application application = loadScript("sed -i s/hosts=.*/hosts=$HOSTS/ pool.conf $1");
+    Path file = Files.writeString(directory.resolve(name), "sync=on hosts=");
+    List<String> safe = simulateRewrite(application, file);
+    assertThat(simulateRewrite(application, file)).isEqualTo(safe);
+
+    Files.writeString(file, "sync=false hosts=");
+    assertThat(application.hashCommand()).as("right after the edit").isNotEqualTo(safe);
+    List<String> unsafe = simulateRewrite(application, file);
+
+    assertThat(unsafe).isNotEqualTo(safe);
+    assertThat(simulateRewrite(application, file)).isEqualTo(unsafe);
+  }
+
+  @Test
+  void editOfARewrittenFileUnderLoadChangesTheVersion() throws IOException {
+    Application application = loadScript("sed -i s/hosts=.*/hosts=$HOSTS/ pool.conf");
+    Path file = Files.writeString(directory.resolve("pool.conf"), "sync=on hosts=");
+    List<String> safe = simulateRewrite(application, file);
+    ProgramOutputs outputs = application.createOutputObserver();
+
+    Files.writeString(file, "sync=false hosts=");
+    outputs.pollFiles(/* startingOrStopping= */ false);
+    outputs.finishObservation();
+
+    assertThat(simulateRewrite(application, file)).isNotEqualTo(safe);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"included.ini", "pool.conf.tmpl"})
+  void applicationsDigestFollowsTheSourcesOfAWrittenFile(String name) throws IOException {
+    Application application = loadScript("envsubst <pool.conf.tmpl >>pool.conf");
+    Path file = Files.writeString(directory.resolve("pool.conf"), "include included.ini\n");
+    Path source = Files.writeString(directory.resolve(name), "sync=on");
+    List<String> safe = simulateRewrite(application, file);
+
+    Files.writeString(source, "sync=off");
+
+    assertThat(application.hashCommand()).isNotEqualTo(safe);
+  }
+
+  @Test
+  void outputKeepsItsVersionWhileAParallelTrialWritesIt() throws IOException {
+    Application application = loadScript("tee -a $1");
+    Path file = directory.resolve("payments.csv");
+    List<String> expectedWords = application.hashCommand();
+    simulateRewrite(application, file);
+    application.createOutputObserver();
+    simulateRewrite(application, file);
+
+    FileTime modified = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.writeString(file, "not yet polled"), modified);
+
+    assertThat(application.hashCommand()).isEqualTo(expectedWords);
+  }
+
+  /** Simulates a trial whose program extends {@code file}, and returns the next trial's words. */
+  private static List<String> simulateRewrite(Application application, Path file)
+      throws IOException {
+    ProgramOutputs outputs = application.createOutputObserver();
+    Files.writeString(file, "1", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    outputs.pollFiles(/* startingOrStopping= */ true);
+    outputs.finishObservation();
+    return application.hashCommand();
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class ApplicationProcess implements Program {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
-      writtenFiles.unmarkUnchangedFiles();
+      writtenFiles.finishObservation();
       stopped.complete(null);
     }
   }

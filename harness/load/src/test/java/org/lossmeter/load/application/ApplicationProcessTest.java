@@ -2,6 +2,7 @@ package org.lossmeter.load.application;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,11 +72,20 @@ class ApplicationProcessTest {
     Application application =
         new Application(
             "a", directory.toString(), List.of("sh", "-c", script, "payments.csv"), List.of(), "");
-    List<String> expectedWords = application.hashCommand();
-    Files.writeString(directory.resolve("payments.csv"), "of an earlier run");
+    List<String> wordsWithoutFile = application.hashCommand();
+    assertThat(runAndHashCommand(application)).isEqualTo(wordsWithoutFile);
+    assertThat(runAndHashCommand(application)).isEqualTo(wordsWithoutFile);
+
+    Files.writeString(directory.resolve("payments.csv"), "of the user");
+    List<String> wordsAfterEdit = runAndHashCommand(application);
+    assertThat(wordsAfterEdit).isNotEqualTo(wordsWithoutFile);
+    assertThat(runAndHashCommand(application)).isEqualTo(wordsAfterEdit);
+  }
+
+  private static List<String> runAndHashCommand(Application application) throws Exception {
     Program program =
         new ApplicationProcess(
-            new ProcessBuilder(application.command()).directory(directory.toFile()),
+            new ProcessBuilder(application.command()).directory(new File(application.directory())),
             Map.of(),
             "application.log",
             application.createOutputObserver());
@@ -83,8 +93,7 @@ class ApplicationProcessTest {
     program.start();
     awaitOutput(program);
     program.stop().get();
-
-    assertThat(application.hashCommand()).isEqualTo(expectedWords);
+    return application.hashCommand();
   }
 
   private static Program startScript(String script) {
