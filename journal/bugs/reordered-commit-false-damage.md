@@ -1,8 +1,8 @@
 # Reordered commits looked like damage on a replica that had stopped
 
-**Found by** an independent tester (a model) of the [check before a restore](replica-damage-erased-by-restore.md), by reading it. It was in no release.
+**Found by** an independent tester (a model) of the [check before a restore](replica-damage-erased-by-restore.md), by reading it. Real trials did not reproduce it; a unit test does. It was in no release.
 
-**Symptom.** An application with a thread pool commits a client's writes out of order. A replica that stopped between two such commits, and had every required probe, was reported as `damaged_node`.
+**Symptom.** An application with a thread pool commits a client's writes out of order. A replica that stopped between two such commits, and had every required probe, would be reported as `damaged_node`.
 
 **Cause.** A gap in an application's rows counted on any node with all required probes. The required rows were answered before the fault's marker, but they can follow the last of those probes in the log.
 
