@@ -80,7 +80,7 @@ public record AttemptEvidence(
       @Nullable Long measuredRate) {
     TrialRecord trial = Objects.requireNonNull(result.trial());
     Observations observed = Objects.requireNonNullElse(trial.observations(), Observations.NONE);
-    LoadObservation load = observed.totalLoad();
+    LoadObservation load = selectLoad(observed, trial.invalidity());
     return new AttemptEvidence(
         /* legacyFormat= */ false,
         trial.seed(),
@@ -95,16 +95,35 @@ public record AttemptEvidence(
         measuredRate,
         load.scheduled(),
         load.countDropped()
-            + observed.rounds().stream()
-                .findFirst()
-                .map(RoundObservation::faultStart)
-                .orElse(load)
-                .skipped(),
+            + Math.min(
+                load.skipped(),
+                observed.rounds().stream()
+                    .findFirst()
+                    .map(RoundObservation::faultStart)
+                    .orElse(load)
+                    .skipped()),
         observed.servers().isEmpty() ? null : ServerSummary.of(observed.servers()),
         !observed.listChangedServers().isEmpty(),
         /* finishedPart= */ null,
         Continuation.parseLabels(trial.labels()),
         hasOnlyApplicationLoss(result));
+  }
+
+  /** The workers' counters may end with a failed machine, so only those before it are used. */
+  private static LoadObservation selectLoad(
+      Observations observed, @Nullable Invalidity invalidity) {
+    if (invalidity == null || invalidity.cause() != Invalidity.Cause.AGENT_LOST) {
+      return observed.totalLoad();
+    }
+    LoadObservation load = LoadObservation.ZERO;
+    for (int number = 1; number <= observed.rounds().size(); number++) {
+      RoundObservation round = observed.getRound(number);
+      LoadObservation end = round.end();
+      if (end != null && round.read() != null && !invalidity.hasDisturbedRound(number)) {
+        load = end;
+      }
+    }
+    return load;
   }
 
   private static boolean hasOnlyApplicationLoss(TrialResult result) {

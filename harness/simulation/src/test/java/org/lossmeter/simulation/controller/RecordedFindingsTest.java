@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -22,8 +23,12 @@ import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
+import org.lossmeter.recording.observation.LoadObservation;
+import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.UnplannedFault;
+import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.RoundTally;
+import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.history.SegmentList;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -291,6 +296,32 @@ class RecordedFindingsTest {
   }
 
   /** The coordinator attributes an abort again, with the faults that its own polls found. */
+  /** A replacement controller's segment has the counters of a restarted worker. */
+  @Test
+  void restartedMachineLeavesNoLoadShortfall() {
+    trial.agent.restoreListener =
+        () -> {
+          if (trial.storedRows.size() == 2) {
+            trial.agent.restoreListener = () -> {};
+            restartMachineAfter(trial, 0);
+          }
+        };
+    Invalidity abort = trial.runToAbort();
+    TrialResult result = trial.agent.segments.reconcile(abort);
+    Observations observed = result.trial().observations();
+    LoadObservation total = observed.totalLoad();
+    LoadObservation restarted =
+        new LoadObservation(total.millis(), total.scheduled(), 0, 0, 0, 0, Map.of());
+
+    AttemptEvidence evidence =
+        AttemptRules.assessAttempt(
+            result.withTrial(result.trial().withObservations(observed.withTotalLoad(restarted))),
+            null);
+
+    assertThat(evidence.scheduledWrites()).isPositive();
+    assertThat(evidence.unsentWrites()).isLessThan(evidence.scheduledWrites() / 100);
+  }
+
   private static Invalidity attributeToFullDisk(FakeTrial aborted, Invalidity abort) {
     return new HarnessFailureRules(
             aborted.getPlan().settings().createProcessGraph(),
