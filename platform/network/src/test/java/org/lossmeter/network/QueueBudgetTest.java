@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,16 @@ class QueueBudgetTest {
   @AfterEach
   void closeChannels() {
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+  }
+
+  /** Exhausting the process's budget would disturb the other tests of this JVM. */
+  @Test
+  void budgetOfTheProcessFitsItsHeapAndItsDirectMemory() {
+    assertThat(QueueBudget.PROCESS)
+        .extracting("limitBytes", InstanceOfAssertFactories.LONG)
+        .isPositive()
+        .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 3)
+        .isLessThanOrEqualTo(PlatformDependent.maxDirectMemory() / 3);
   }
 
   @ParameterizedTest

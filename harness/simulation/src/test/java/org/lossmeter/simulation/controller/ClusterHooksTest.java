@@ -22,6 +22,7 @@ class ClusterHooksTest {
           "fault.count=2",
           "fault.steps=[{action: external, hook: stop, target: primary}]");
   private final List<String> startedHooks = new ArrayList<>();
+  private final List<String> nodesReadBeforeRestore = new ArrayList<>();
   private long term = 1;
 
   @Test
@@ -81,6 +82,7 @@ class ClusterHooksTest {
 
     trial.runToRecording();
 
+    assertThat(nodesReadBeforeRestore).contains("database-2");
     assertThat(trial.getObservations().getRound(1).restore()).containsExactly(damage);
     assertThat(startedHooks).containsExactly("stop", RESTORE_HOOK, "stop");
   }
@@ -105,6 +107,7 @@ class ClusterHooksTest {
           long nowMillis = trial.simulator.getNowMillis();
           String node = "database-" + (hook.equals(RESTORE_HOOK) ? term - 1 : term);
           if (hook.equals(RESTORE_HOOK)) {
+            nodesReadBeforeRestore.addAll(trial.readNodes);
             trial.runAt(
                 nowMillis + (restoreSeconds + catchUpSeconds) * 1_000,
                 () -> trial.cluster.setReplica(node, term, "database-" + term));
