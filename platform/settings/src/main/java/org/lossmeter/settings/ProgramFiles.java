@@ -32,7 +32,7 @@ public final class ProgramFiles {
   private static final Pattern INPUT_NAME =
       Pattern.compile(
           CODE_NAME.pattern()
-              + "|.*\\.(sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)"
+              + "|.*\\.(sql|co?nf|cfg|ini|ya?ml|toml|json|xml|properties|env)(\\.[^./]+)?"
               + "|.*\\.(in|te?mpl|tpl|template|j2|jinja2?|erb|dist|example|sample)");
 
   private static final Pattern OUTPUT_NAME =

@@ -134,9 +134,9 @@ class LocalConfigurationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"included.ini", "pool.conf.tmpl"})
+  @ValueSource(strings = {"included.ini", "pool.conf.tmpl", "pool.conf.default"})
   void applicationsDigestFollowsTheSourcesOfAWrittenFile(String name) throws IOException {
-    Application application = loadScript("envsubst <pool.conf.tmpl >>pool.conf");
+    Application application = loadScript("cat pool.conf.tmpl pool.conf.default >>pool.conf");
     Path file = Files.writeString(directory.resolve("pool.conf"), "include included.ini\n");
     Path source = Files.writeString(directory.resolve(name), "sync=on");
     List<String> safe = simulateRewrite(application, file);
@@ -144,6 +144,21 @@ class LocalConfigurationTest {
     Files.writeString(source, "sync=off");
 
     assertThat(application.hashCommand()).isNotEqualTo(safe);
+  }
+
+  @Test
+  void applicationsDigestFollowsATemplateWithoutAKnownExtension() throws IOException {
+    Application application = loadScript("envsubst <pool-template >pool.conf");
+    Path template = Files.writeString(directory.resolve("pool-template"), "sync=on");
+    List<String> safe = application.hashCommand();
+
+    Files.writeString(template, "sync=off");
+    List<String> unsafe = application.hashCommand();
+
+    KnownIssue.expectFailure(
+        "unrecognized-input-name",
+        "the edited version",
+        () -> assertThat(unsafe).as("the edited version").isNotEqualTo(safe));
   }
 
   @Test
