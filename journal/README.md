@@ -154,6 +154,7 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 - [The tail from ack to commit](ack-to-commit.md)
 - [The controller's cost per round and per second](round-cost.md)
 - [The cost of a round on real servers](real-server-rounds.md)
+- [CPU and latency against 0.4.0](cpu-against-0.4.0.md)
 - [Measurements that later ones replaced](earlier-measurements.md)
 
 ## Checking lossmeter itself
