@@ -132,6 +132,8 @@ build of its time; [the manual](../README.md#manual) describes the present one. 
 
 - [Where the night's time goes](where-the-time-goes.md)
 - [The whole night](whole-night.md)
+- [The night's width](wide-night.md)
+- [The full night under machine faults](night-under-faults.md)
 - [One repeat of the night on 2-core machines](night-rehearsal.md)
 - [CPU per write](cpu-per-write.md)
 - [The data path of workers and built-in nodes](data-path.md)
