@@ -6,7 +6,6 @@
 
 **Cause.** The generated file is an output, and a file that a script names is an input only if its extension is listed.
 
-**Fix.** A configuration's extension may be followed by any suffix. A name without a listed extension is still missed, which is the known issue `unrecognized-input-name`. Taking every named file that is no
-observed output was not tried.
+**Fix.** A configuration's extension may be followed by any suffix. A name without a listed extension was still missed, until [every named file counted](unrecognized-input-name.md).
 
 **Test.** `LocalConfigurationTest.applicationsDigestFollowsTheSourcesOfAWrittenFile`.

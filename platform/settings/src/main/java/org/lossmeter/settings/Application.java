@@ -74,8 +74,9 @@ public record Application(
 
   /**
    * Returns {@code command} with a digest in place of each file that it names as {@code PATH} or
-   * {@code --option=PATH}, and then the digests of the files that those refer to. Only the machine
-   * that runs the program knows them.
+   * {@code --option=PATH}, and then the digests of the files that those refer to. Each counts,
+   * whatever its name, unless {@link ProgramOutputs} has seen the program write it. Only the
+   * machine that runs the program knows them.
    */
   public List<String> hashCommand() {
     List<String> words = new ArrayList<>();
@@ -101,16 +102,8 @@ public record Application(
   public ProgramOutputs createOutputObserver() throws IOException {
     Set<Path> paths = new LinkedHashSet<>();
     command.forEach(argument -> resolveArgument(argument).ifPresent(paths::add));
-    listReferences(
-        path -> {
-          if (ProgramFiles.hasInputName(path)) {
-            paths.add(path);
-          }
-        });
-    paths.removeIf(
-        path ->
-            ProgramFiles.isCodeOrSystemFile(path)
-                || ProgramFiles.isOutputName(String.valueOf(path.getFileName())));
+    listReferences(paths::add);
+    paths.removeIf(ProgramFiles::isCodeOrSystemFile);
     return new ProgramOutputs(paths);
   }
 
@@ -128,7 +121,7 @@ public record Application(
         unused -> false,
         path -> {
           pathListener.accept(path);
-          return ProgramFiles.isInput(path) && !isOutput(path);
+          return ProgramFiles.isUserFile(path) && !isOutput(path);
         });
   }
 
@@ -159,9 +152,7 @@ public record Application(
   }
 
   private static boolean isInputArgument(Path file) {
-    return Files.isRegularFile(file)
-        && (Files.isExecutable(file)
-            || !(ProgramFiles.isOutputName(String.valueOf(file.getFileName())) || isOutput(file)));
+    return Files.isRegularFile(file) && (Files.isExecutable(file) || !isOutput(file));
   }
 
   /** Returns the version of the statements and of a result of {@link #hashCommand}. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,12 +19,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the scripts and configuration files that a user's program refers to, for its digest. It
- * knows no language: any word of a command or script counts if it names such a file.
+ * Finds the files that a user's program refers to, for its digest. It knows no language: any word
+ * of a command or script counts if it names a file.
  */
 public final class ProgramFiles {
   private static final long MAX_SCANNED_BYTES = 1 << 20;
-  private static final Pattern WORD = Pattern.compile("[\\w./+@-]{1,255}");
+  private static final Pattern WORD = Pattern.compile("(?U)[\\w./+@][\\w./+@-]{0,254}");
+
+  /** A name with spaces or other punctuation. */
+  private static final Pattern QUOTED_TEXT = Pattern.compile("(['\"])(?=([^'\"\\n]{1,255})\\1)");
+
   private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*(#|//).*");
   private static final String MODULE_EXTENSIONS = "py|p[lm]|rb|php|[cm]?[jt]s|lua|java|go";
   private static final Pattern MODULE_NAME = Pattern.compile(".*\\.(" + MODULE_EXTENSIONS + ")");
@@ -43,13 +48,16 @@ public final class ProgramFiles {
 
   /** The operating system's files differ between machines, and change with its updates. */
   private static final Pattern SYSTEM_PATH =
-      Pattern.compile("(/usr)?/(s?bin|lib\\w*|share)/.*|/(proc|sys|dev)/.*");
+      Pattern.compile(
+          "(/usr)?/(s?bin|lib\\w*|share)/.*|/(proc|sys|dev|etc/ssl)/.*"
+              + "|/etc/(hosts|hostname|machine-id|os-release|localtime|timezone|passwd|group)");
 
   private ProgramFiles() {}
 
   /**
-   * Returns the files that {@code arguments} and {@code knownFiles} refer to, directly or through
-   * others, in a reproducible order and without {@code knownFiles}.
+   * Returns the programs and configuration files that {@code arguments} and {@code knownFiles}
+   * refer to, directly or through others, in a reproducible order and without {@code knownFiles}.
+   * It is for a failover tool, whose outputs are not observed, so only names can tell them apart.
    *
    * @param workingDirectory null if a relative path reaches only copies of {@code knownFiles}
    * @param isCopied whether the program runs a copy of a known file, which has no siblings
@@ -60,7 +68,8 @@ public final class ProgramFiles {
       @Nullable Path workingDirectory,
       Predicate<Path> isCopied)
       throws IOException {
-    return listReferences(arguments, knownFiles, workingDirectory, isCopied, ProgramFiles::isInput);
+    return listReferences(
+        arguments, knownFiles, workingDirectory, isCopied, ProgramFiles::isToolInput);
   }
 
   /** {@code filter} gets each path that a word may name, and selects the files. */
@@ -100,30 +109,45 @@ public final class ProgramFiles {
       String extension,
       Predicate<Path> filter,
       Set<Path> files) {
-    for (String word : WORD.matcher(text).results().map(MatchResult::group).distinct().toList()) {
+    Stream<String> words =
+        Stream.concat(
+            WORD.matcher(text).results().map(MatchResult::group),
+            QUOTED_TEXT.matcher(text).results().map(match -> match.group(2)));
+    for (String word : words.distinct().toList()) {
       String module = word.replaceFirst("^\\.+(?=\\w)", "").replaceAll("(?<=\\w)\\.", "/");
       // "$DIRECTORY/file" leaves a word whose prefix is unknown.
       for (String name :
           List.of(word, module + extension, word.substring(word.lastIndexOf('/') + 1))) {
-        Stream<Path> candidates =
-            name.startsWith("/")
-                ? Stream.of(Path.of(name))
-                : directories.stream().map(directory -> directory.resolve(name));
-        candidates.map(Path::normalize).filter(filter).forEach(files::add);
+        resolveName(name, directories).stream().filter(filter).forEach(files::add);
       }
     }
   }
 
-  static boolean isInput(Path file) {
-    return !SYSTEM_PATH.matcher(file.toString()).matches()
-        && Files.isRegularFile(file)
-        && Files.isReadable(file)
-        && (Files.isExecutable(file)
-            || (INPUT_NAME.matcher(file.toString()).matches()
-                && !isOutputName(String.valueOf(file.getFileName()))));
+  private static List<Path> resolveName(String name, List<Path> directories) {
+    try {
+      return name.startsWith("/")
+          ? List.of(Path.of(name).normalize())
+          : directories.stream().map(directory -> directory.resolve(name).normalize()).toList();
+    } catch (InvalidPathException unmappable) {
+      return List.of();
+    }
   }
 
-  /** Returns whether {@link #isInput} can accept {@code file} for its name, once that exists. */
+  /** Returns whether {@code file} is readable, and does not belong to the operating system. */
+  static boolean isUserFile(Path file) {
+    return !SYSTEM_PATH.matcher(file.toString()).matches()
+        && Files.isRegularFile(file)
+        && Files.isReadable(file);
+  }
+
+  private static boolean isToolInput(Path file) {
+    return isUserFile(file)
+        && (Files.isExecutable(file)
+            || (hasInputName(file)
+                && !OUTPUT_NAME.matcher(String.valueOf(file.getFileName())).matches()));
+  }
+
+  /** Returns whether {@code file} has the extension of code, a configuration or a template. */
   static boolean hasInputName(Path file) {
     return INPUT_NAME.matcher(file.toString()).matches();
   }
@@ -134,11 +158,6 @@ public final class ProgramFiles {
     return CODE_NAME.matcher(name).matches()
         || SYSTEM_PATH.matcher(name).matches()
         || Files.isExecutable(file);
-  }
-
-  /** Returns whether {@code fileName} marks a file that a program writes. */
-  static boolean isOutputName(String fileName) {
-    return OUTPUT_NAME.matcher(fileName).matches();
   }
 
   /** Returns the text of {@code file} without its comment lines, or nothing if it is no script. */

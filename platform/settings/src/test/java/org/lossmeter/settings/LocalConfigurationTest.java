@@ -11,8 +11,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,10 +60,13 @@ class LocalConfigurationTest {
     String digest = application.computeDigest(application.hashCommand());
     application.checkProgram();
 
+    ProgramOutputs outputs = application.createOutputObserver();
     for (String name :
         List.of("acks.log", "acks.txt", "run-output.csv", "acks.json", "errors.txt", "notes.ini")) {
       Files.writeString(directory.resolve(name), "11 1");
     }
+    outputs.pollFiles(/* startingOrStopping= */ false);
+    outputs.finishObservation();
     assertThat(application.computeDigest(application.hashCommand())).isEqualTo(digest);
     Files.writeString(directory.resolve(input), "false");
     assertThat(application.computeDigest(application.hashCommand())).isNotEqualTo(digest);
@@ -146,19 +151,92 @@ class LocalConfigurationTest {
     assertThat(application.hashCommand()).isNotEqualTo(safe);
   }
 
-  @Test
-  void applicationsDigestFollowsATemplateWithoutAKnownExtension() throws IOException {
-    Application application = loadScript("envsubst <pool-template >pool.conf");
-    Path template = Files.writeString(directory.resolve("pool-template"), "sync=on");
-    List<String> safe = application.hashCommand();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pool-template", ".pgopts", "pool.txt", "history.json", "pool.out", "my pool"})
+  void applicationsDigestFollowsAnInputOfAnyName(String name) throws IOException {
+    Application application = loadScript("envsubst <'%s' >pool.conf".formatted(name));
+    Path template = Files.writeString(directory.resolve(name), "sync=on");
+    List<String> safe = simulateRewrite(application, directory.resolve("pool.conf"));
 
     Files.writeString(template, "sync=off");
-    List<String> unsafe = application.hashCommand();
 
-    KnownIssue.expectFailure(
-        "unrecognized-input-name",
-        "the edited version",
-        () -> assertThat(unsafe).as("the edited version").isNotEqualTo(safe));
+    assertThat(application.hashCommand()).isNotEqualTo(safe);
+  }
+
+  @Test
+  void applicationsDigestFollowsTheDefaultOfAShellVariable() throws IOException {
+    Application application = loadScript(". ${OPTIONS:-options}");
+    Path file = Files.writeString(directory.resolve("options"), "sync=on");
+    List<String> safe = application.hashCommand();
+
+    Files.writeString(file, "sync=off");
+
+    assertThat(application.hashCommand()).isNotEqualTo(safe);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"errors", "errors.txt", "logs/errors"})
+  void outputStaysOutOfTheVersionAfterATrialThatLeavesItUnchanged(String name) throws IOException {
+    Application application = loadScript("mkdir -p logs; ./pay 2>>" + name);
+    List<String> expectedWords = application.hashCommand();
+    ProgramOutputs outputs = application.createOutputObserver();
+    Files.createDirectory(directory.resolve("logs"));
+    Files.writeString(directory.resolve(name), "timeout");
+    outputs.pollFiles(/* startingOrStopping= */ false);
+    outputs.finishObservation();
+
+    application.createOutputObserver().finishObservation();
+
+    assertThat(application.hashCommand()).isEqualTo(expectedWords);
+  }
+
+  @Test
+  void logOfAnEarlierRunLeavesTheVersionOnceTheProgramWritesIt() throws IOException {
+    Application application = loadScript("./pay >>pay.log");
+    List<String> expectedWords = application.hashCommand();
+
+    Path file = Files.writeString(directory.resolve("pay.log"), "started");
+
+    assertThat(simulateRewrite(application, file)).isEqualTo(expectedWords);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "client,sequence\n"})
+  void outputThatIsTruncatedAndWrittenOnceKeepsItsVersion(String header) throws IOException {
+    Application application = loadScript("tee $1");
+    Path file = Files.writeString(directory.resolve("payments.csv"), header + "1,1");
+    Set<List<String>> versions = new HashSet<>();
+
+    for (String row : List.of("1,12", "1,123", "1,1234")) {
+      ProgramOutputs outputs = application.createOutputObserver();
+      Files.writeString(file, header);
+      outputs.pollFiles(/* startingOrStopping= */ true);
+      Files.writeString(file, row, StandardOpenOption.APPEND);
+      outputs.pollFiles(/* startingOrStopping= */ false);
+      outputs.finishObservation();
+      versions.add(application.hashCommand());
+    }
+
+    assertThat(versions).hasSize(1);
+  }
+
+  @Test
+  void editUnderLoadCountsIfTheProgramRefilledTheFileAtItsStart() throws IOException {
+    Application application = loadScript("text=$(cat pool.conf); echo $text >pool.conf");
+    Path file = Files.writeString(directory.resolve("pool.conf"), "sync=on port=10000");
+    List<String> safe = simulateRewrite(application, file);
+    ProgramOutputs outputs = application.createOutputObserver();
+    for (String content : List.of("", "sync=on port=9")) {
+      Files.writeString(file, content);
+      outputs.pollFiles(/* startingOrStopping= */ true);
+    }
+
+    Files.writeString(file, "sync=off port=9");
+    outputs.pollFiles(/* startingOrStopping= */ false);
+    outputs.finishObservation();
+
+    assertThat(simulateRewrite(application, file)).isNotEqualTo(safe);
   }
 
   @Test
