@@ -11,6 +11,6 @@
 - A server that had synced everything returns from a power cut exactly as from a kill, and no supported server's protocol reports its machine's boot. A refused connection proves no kill, because a firewall or a virtual
   machine's host can send the reset.
 
-**Not done.** A node that returns with its former process identity was neither killed nor cut from power. That shows only if it returns within the round, and would not detect the likelier mistake, a kill.
+A hook that only pauses or cuts off its target [can be detected](hook-fault-type-unchecked.md).
 
 **Result.** Both remain stated limits in [Guarantees](../../docs/guarantees.md#limits).

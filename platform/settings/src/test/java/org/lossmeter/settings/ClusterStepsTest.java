@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.settings.action.HookedAction;
@@ -70,6 +71,16 @@ class ClusterStepsTest {
                     .toList())
         .containsExactly(
             Map.of("direction", "outbound", "delay_millis", "2000"), Map.of("signal", "kill"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kill-9, true", "power-cut, true", "pause, false", "rolling-restart, false"})
+  void onlyAKillOrPowerCutMustEndTheProcess(String preset, boolean expected) {
+    assertThat(
+            RoundDraw.drawRound(loadPreset(preset), 1).steps().stream()
+                .flatMap(step -> step.findParameters(HookedAction.class).stream())
+                .anyMatch(action -> action.describeProperties().requiresExit()))
+        .isEqualTo(expected);
   }
 
   @Test

@@ -46,6 +46,27 @@ record HookRules(StepRules rules, StepObservation hook) {
                 + "; lossmeter cannot tell this step's effect from that of an earlier step, so state it with expect, or apply both in one step");
   }
 
+  /** A hook that only paused or cut off a target has applied another fault than a kill. */
+  StepEvidence rejectSurvivors(StepEvidence evidence) {
+    Long returnMillis = hook.endMillis();
+    if (!hook.properties().requiresExit() || returnMillis == null) {
+      return evidence;
+    }
+    List<String> survivors =
+        hook.targets().stream()
+            .filter(
+                target ->
+                    rules.facts().history().hasOutlived(target, hook.startMillis(), returnMillis))
+            .toList();
+    return survivors.isEmpty()
+        ? evidence
+        : StepEvidence.of(
+            hook,
+            false,
+            "the hook did not end the server process of %s, which replied again later"
+                .formatted(String.join(", ", survivors)));
+  }
+
   /** The target went silent, returned or restarted. */
   boolean hasChangedProcess(String target) {
     StepObservation outage = findLastOutage(target).orElse(null);

@@ -259,6 +259,15 @@ public final class RoleHistory {
                     && !isSurvivingPrimary(node, gap.millis()));
   }
 
+  /** Returns whether the process that {@code node} had at the start replied after the end. */
+  boolean hasOutlived(String node, long startMillis, long endMillis) {
+    return findNextReply(node, endMillis + MAX_POLL_DELAY_MILLIS)
+        .flatMap(
+            reply ->
+                findLastReply(node, startMillis).filter(before -> isSameProcess(before, reply)))
+        .isPresent();
+  }
+
   private Stream<RoleObservation> streamInForce(String node, long fromMillis, long untilMillis) {
     return Stream.concat(
         findObservation(node, fromMillis, role -> true).stream(),

@@ -35,7 +35,9 @@ public record StepRules(TrialFacts facts, List<StepObservation> steps, long endM
           step.properties().external()
               ? hook.explainMiss(assessCount(step, hook.countOwnPromotions(), List.of()))
               : assessCount(step, listPromotions(step).size(), List.of());
-      case PROCESS_CHANGES -> assessTargets(step, target -> hook.hasChangedProcess(target) ? 1 : 0);
+      case PROCESS_CHANGES ->
+          hook.rejectSurvivors(
+              assessTargets(step, target -> hook.hasChangedProcess(target) ? 1 : 0));
       case STATE_CHANGES ->
           hook.explainMiss(assessTargets(step, target -> hook.hasChanged(target) ? 1 : 0));
     };

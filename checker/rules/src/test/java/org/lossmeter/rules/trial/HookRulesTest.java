@@ -8,16 +8,19 @@ import static org.lossmeter.rules.trial.StepFixture.createHook;
 import static org.lossmeter.rules.trial.StepFixture.createLinkStep;
 import static org.lossmeter.rules.trial.StepFixture.createStep;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lossmeter.common.fact.ActionProperties;
 import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.recording.StepEvidence;
 import org.lossmeter.recording.observation.NodeRole;
+import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.StepEffect;
 import org.lossmeter.recording.observation.StepObservation;
 
@@ -55,6 +58,32 @@ class HookRulesTest {
 
     fixture.observeRole(5_100, PRIMARY, NodeRole.UNREACHABLE, 0);
     assertThat(assessHook(kill).effective()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, false", "true, 2, true", "false, 1, true"})
+  void hookedKillMissesIfTheSameProcessReturns(
+      boolean requiresExit, String laterIdentity, boolean expected) {
+    StepObservation hook =
+        createStep(
+            new ActionProperties(Impact.UNKNOWN, Evidence.PROCESS_CHANGES, true, requiresExit),
+            List.of(PRIMARY),
+            List.of(),
+            2_000,
+            2_100L);
+    // A poll that began before the kill is recorded after it.
+    fixture.observeRole(2_200, PRIMARY, NodeRole.REPLICA, 1);
+    fixture.observeRole(2_300, PRIMARY, NodeRole.UNREACHABLE, 0);
+    List<RoleObservation> roles =
+        new ArrayList<>(fixture.createFacts().history().roles.listObservations(-1, 9_000));
+    roles.add(
+        new RoleObservation(20_000, PRIMARY, NodeRole.REPLICA, 2, laterIdentity, null, false));
+    TrialFacts facts =
+        new TrialFacts(fixture.createFacts().topology(), new RoleHistory(roles), true);
+
+    assertThat(new StepRules(facts, List.of(hook), /* endMillis= */ 9_000).assessSteps())
+        .extracting(StepEvidence::effective)
+        .containsExactly(expected);
   }
 
   @Test

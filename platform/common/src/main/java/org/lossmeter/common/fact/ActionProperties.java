@@ -1,5 +1,6 @@
 package org.lossmeter.common.fact;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.lossmeter.common.SnakeCaseLabeled;
 
@@ -8,8 +9,13 @@ import org.lossmeter.common.SnakeCaseLabeled;
  *
  * @param external whether a hook or an operator applies the step, at an unknown time after its
  *     start
+ * @param requiresExit whether the hook must have ended its targets' processes when it returns
  */
-public record ActionProperties(Impact impact, Evidence evidence, boolean external) {
+public record ActionProperties(
+    Impact impact,
+    Evidence evidence,
+    boolean external,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean requiresExit) {
   /** What the step does to its targets. */
   public enum Impact implements SnakeCaseLabeled {
     /** It cannot disturb a running process. */
@@ -59,6 +65,10 @@ public record ActionProperties(Impact impact, Evidence evidence, boolean externa
   public ActionProperties {
     Objects.requireNonNull(impact, "impact");
     Objects.requireNonNull(evidence, "evidence");
+  }
+
+  public ActionProperties(Impact impact, Evidence evidence, boolean external) {
+    this(impact, evidence, external, /* requiresExit= */ false);
   }
 
   /** Describes a step that lossmeter applies itself. */

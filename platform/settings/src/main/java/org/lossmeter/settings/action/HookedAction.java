@@ -12,6 +12,7 @@ import org.lossmeter.common.fact.ActionProperties.Evidence;
 import org.lossmeter.common.fact.ActionProperties.Impact;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ExpectedEffect;
+import org.lossmeter.settings.Signal;
 
 /**
  * An action on an existing cluster, which the hook in {@code clusters.NAME.actions} applies. The
@@ -51,11 +52,17 @@ public record HookedAction(@JsonValue FaultAction action) implements FaultAction
           new ActionProperties(
               own.impact() == Impact.RESUMPTION ? Impact.RESUMPTION : Impact.UNKNOWN,
               Evidence.PROCESS_CHANGES,
-              /* external= */ true);
+              /* external= */ true,
+              own.impact() == Impact.EXIT && !isGracefulStop());
       case HELD_BYTES, RESET_CONNECTIONS, BACKLOG -> ExpectedEffect.LAG.describeAction();
       case PROMOTIONS -> ExpectedEffect.PROMOTION.describeAction();
       default -> ExpectedEffect.CHANGE.describeAction();
     };
+  }
+
+  /** A server may still reply for some time after SIGTERM. */
+  private boolean isGracefulStop() {
+    return action instanceof ProcessActions.SendSignal send && send.signal() == Signal.TERM;
   }
 
   @Override
