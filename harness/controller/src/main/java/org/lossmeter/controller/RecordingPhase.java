@@ -7,13 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.cluster.FinalRead;
 import org.lossmeter.controller.cluster.PrimaryRead;
-import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.controller.port.ControllerPorts;
 import org.lossmeter.controller.port.StoredRows;
@@ -22,6 +20,7 @@ import org.lossmeter.controller.round.Round;
 import org.lossmeter.controller.round.RoundRead;
 import org.lossmeter.controller.round.RoundReport;
 import org.lossmeter.controller.round.RoundSequence;
+import org.lossmeter.controller.round.RoundSequence.FinalReadFailure;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.SealEvidence;
 import org.lossmeter.recording.TrialRecord;
@@ -39,9 +38,6 @@ import org.lossmeter.rules.trial.HarnessFailureRules;
  * even if the read fails.
  */
 final class RecordingPhase {
-  private static final LogKey<ReadFailure> READ_FAILURE =
-      new LogKey<>("final-read/failure", ReadFailure.class);
-
   private final TrialContext context;
   private final ControllerPorts ports;
   private final MetricsRecorder metrics;
@@ -51,10 +47,6 @@ final class RecordingPhase {
   private final List<RoundReport> rounds;
   private final FinalReadCopies copies;
   private LoadObservation sealedLoad;
-  private @Nullable ReadFailure readFailure;
-
-  /** A final read that failed while every machine answered. */
-  record ReadFailure(Invalidity invalidity, RoundsFailure operation) {}
 
   RecordingPhase(
       TrialContext context,
@@ -114,9 +106,10 @@ final class RecordingPhase {
   private CompletableFuture<PrimaryRead.Result<FinalRead>> readOrAdoptFailure(
       Supplier<CompletableFuture<PrimaryRead.Result<FinalRead>>> finalRead,
       RoundObservation round) {
-    ReadFailure recovered = context.log().findRecovered(READ_FAILURE).orElse(null);
+    FinalReadFailure recovered = sequence.findFinalReadFailure().orElse(null);
     if (recovered != null) {
-      return publishFailure(recovered);
+      return CompletableFuture.completedFuture(
+          PrimaryRead.Result.ofFailure(recovered.invalidity()));
     }
     long startMillis = context.clock().getMillis();
     return context
@@ -133,10 +126,9 @@ final class RecordingPhase {
                       EarlyEndRules.classifyRead(failure, /* scanStarted= */ true),
                       startMillis,
                       context.clock().getMillis());
-              return context
-                  .log()
-                  .decideValue(READ_FAILURE, new ReadFailure(failure, operation))
-                  .thenCompose(this::publishFailure);
+              return sequence
+                  .recordFinalFailure(load.report().end(), new FinalReadFailure(failure, operation))
+                  .thenApply(decided -> PrimaryRead.Result.ofFailure(decided.invalidity()));
             });
   }
 
@@ -146,30 +138,14 @@ final class RecordingPhase {
         && !HarnessFailureRules.isExplainedByStep(round, failure);
   }
 
-  private CompletableFuture<PrimaryRead.Result<FinalRead>> publishFailure(ReadFailure failure) {
-    readFailure = failure;
-    return sequence
-        .recordFinalFailure(addFailure(failure))
-        .thenApply(unused -> PrimaryRead.Result.ofFailure(failure.invalidity()));
-  }
-
-  private RoundSequence.End addFailure(ReadFailure failure) {
-    RoundSequence.End end = load.report().end();
-    return end.failure() != null
-        ? end
-        : new RoundSequence.End(
-            end.unreadRound(),
-            "the final read failed: " + failure.invalidity().detail(),
-            end.interrupted(),
-            failure.operation());
-  }
-
   /** The rules would attribute the failed read to a machine that did not cause it. */
   private RoundSequence.End describeEnd() {
-    return readFailure != null
-            && context.machines().hasFailedBetween(Long.MIN_VALUE, Long.MAX_VALUE)
-        ? addFailure(readFailure)
-        : load.report().end();
+    RoundSequence.End end = load.report().end();
+    return sequence
+        .findFinalReadFailure()
+        .filter(failure -> context.machines().hasFailedBetween(Long.MIN_VALUE, Long.MAX_VALUE))
+        .map(failure -> failure.addTo(end))
+        .orElse(end);
   }
 
   private CompletableFuture<String> storeFiles(

@@ -12,6 +12,7 @@ import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.Phase;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.agents.ProcessReport;
+import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.Timers;
 import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
@@ -225,6 +226,11 @@ public final class TrialController {
     new HarnessFaults(context).revertLedgerEffects(recovery);
     return recovery
         .thenRun(() -> logRecovered = true)
+        .thenCompose(
+            unused ->
+                log.findRecovered(SETUP_END).isPresent()
+                    ? new ProposalRecovery(context).adoptProposals()
+                    : Futures.createCompleted())
         .thenCompose(unused -> log.computeOnce(SETUP_END, new ClusterSetup(context)::setUpCluster))
         .thenCompose(
             setup -> {

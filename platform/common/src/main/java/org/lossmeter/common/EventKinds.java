@@ -91,6 +91,12 @@ public final class EventKinds {
   /** The controller had waited {@code failover.deadline} for a round's cluster to settle. */
   public static final String DEADLINE_EXPIRED = "deadline_expired";
 
+  /**
+   * The ledger's entry for the finding of a proposed segment. No recording has it. Details: key,
+   * entry.
+   */
+  public static final String DECISION_PROPOSED = "decision_proposed";
+
   /** The program of {@code load.application} failed or broke its protocol. Details: message. */
   public static final String APPLICATION_PROBLEM = "application_problem";
 

@@ -34,8 +34,8 @@ public record SegmentId(int round, Kind kind, int generation, int sequence)
     /** It is the whole recording, with the final read of the sealed ledger's writes. */
     SEALED,
     /**
-     * It is like a closed one, with a read that the ledger had not decided yet. It counts only if
-     * the attempt ends without the round's closed segment.
+     * It is like an open or closed one, with a read or a finding that the ledger had not decided
+     * yet. It counts only if the attempt ends without the round's closed segment.
      */
     PROPOSED
   }

@@ -2,6 +2,7 @@ package org.lossmeter.rules.history;
 
 import java.util.Comparator;
 import java.util.List;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.recording.history.SegmentId;
@@ -43,7 +44,14 @@ record ProposedHistory(SegmentSource segments, SegmentId proposalId) implements 
 
   @Override
   public Recording loadSegment(SegmentId id) {
-    return segments.loadSegment(id.equals(getSubstituteId()) ? proposalId : id);
+    if (!id.equals(getSubstituteId())) {
+      return segments.loadSegment(id);
+    }
+    Recording proposal = segments.loadSegment(proposalId);
+    return proposal.withEvents(
+        proposal.events().stream()
+            .filter(event -> !event.kind().equals(EventKinds.DECISION_PROPOSED))
+            .toList());
   }
 
   private SegmentId getSubstituteId() {

@@ -49,9 +49,11 @@ public final class ControllerLog {
 
   /**
    * Has either {@code value}, or the {@code location} of a {@link LargeValue}. {@code millis} is
-   * the time of the proposal, which no time inside the value exceeds.
+   * the time of the proposal, which no time inside the value exceeds. {@code generation} is the
+   * proposer's.
    */
-  record Entry(long millis, @Nullable JsonNode value, @Nullable StoredRows location) {}
+  record Entry(
+      long millis, int generation, @Nullable JsonNode value, @Nullable StoredRows location) {}
 
   public ControllerLog(LedgerPort ledger, RecordingPort recording, LoadClock clock) {
     this.recording = recording;
@@ -75,9 +77,29 @@ public final class ControllerLog {
         .thenCompose(unused -> loadLargeValues());
   }
 
+  /**
+   * Decides a predecessor's {@code proposal}, and adds it to the recovered entries. Has no effect
+   * if its key is decided, or if a later controller has continued without it.
+   */
+  public CompletableFuture<Void> adoptProposal(DecisionProposal proposal) {
+    byte[] encoded = proposal.decodeEntry();
+    int generation = decodeEntry(encoded).generation();
+    if (recovered.containsKey(proposal.key())
+        || recovered.values().stream().anyMatch(entry -> entry.generation() > generation)) {
+      return Futures.createCompleted();
+    }
+    return decideBytes(proposal.key(), encoded)
+        .thenAccept(entry -> recovered.put(proposal.key(), entry))
+        .thenCompose(unused -> loadLargeValues());
+  }
+
   private CompletableFuture<Void> loadLargeValues() {
     List<StoredRows> locations =
-        recovered.values().stream().map(Entry::location).filter(Objects::nonNull).toList();
+        recovered.values().stream()
+            .map(Entry::location)
+            .filter(Objects::nonNull)
+            .filter(location -> !recoveredValues.containsKey(location))
+            .toList();
     return Futures.awaitAll(
         IntStream.range(0, LOAD_CONCURRENCY)
             .mapToObj(
@@ -118,11 +140,20 @@ public final class ControllerLog {
 
   /** The result differs from {@code proposal} if an earlier proposal won. */
   public <T> CompletableFuture<T> decideValue(LogKey<T> key, T proposal) {
+    return decideValue(key, proposal, DecisionProposal.Store.NONE);
+  }
+
+  /**
+   * Decides a value that may be a finding. {@code store} gets it before the ledger, because the
+   * controller may end right after the decision, and have no replacement.
+   */
+  public <T> CompletableFuture<T> decideValue(
+      LogKey<T> key, T proposal, DecisionProposal.Store store) {
     CompletableFuture<T> result = new CompletableFuture<>();
     if (!closed) {
       // The caller's callbacks have run when this future completes.
       CompletableFuture<?> delivery =
-          proposeValue(key, proposal)
+          proposeValue(key, proposal, store)
               .handle(
                   (value, failure) ->
                       failure == null
@@ -143,10 +174,14 @@ public final class ControllerLog {
     return Futures.awaitAll(pendingDecisions.stream());
   }
 
-  private <T> CompletableFuture<T> proposeValue(LogKey<T> key, T proposal) {
+  private <T> CompletableFuture<T> proposeValue(
+      LogKey<T> key, T proposal, DecisionProposal.Store store) {
     long millis = clock.getMillis();
     if (!(proposal instanceof LargeValue)) {
-      return decideEntry(key, new Entry(millis, Json.getMapper().valueToTree(proposal), null))
+      return decideEntry(
+              key,
+              new Entry(millis, getGeneration(), Json.getMapper().valueToTree(proposal), null),
+              store)
           .thenApply(entry -> decodeValue(entry, key));
     }
     byte[] encoded = encodeJson(proposal);
@@ -154,7 +189,7 @@ public final class ControllerLog {
         .storeBytes(encoded)
         .thenCompose(
             location ->
-                decideEntry(key, new Entry(millis, null, location))
+                decideEntry(key, new Entry(millis, getGeneration(), null, location), store)
                     .thenCompose(
                         entry ->
                             location.equals(entry.location())
@@ -163,12 +198,17 @@ public final class ControllerLog {
         .thenApply(bytes -> decodeJson(bytes, key.type()));
   }
 
-  private CompletableFuture<Entry> decideEntry(LogKey<?> key, Entry entry) {
+  private CompletableFuture<Entry> decideEntry(
+      LogKey<?> key, Entry entry, DecisionProposal.Store store) {
     byte[] encoded = encodeJson(entry);
+    return store
+        .storeProposal(DecisionProposal.encodeEntry(key.name(), encoded))
+        .thenCompose(unused -> decideBytes(key.name(), encoded));
+  }
+
+  private CompletableFuture<Entry> decideBytes(String name, byte[] encoded) {
     totalBytes += encoded.length;
-    return ledger
-        .decideValue(KEY_PREFIX + key.name(), encoded)
-        .thenApply(ControllerLog::decodeEntry);
+    return ledger.decideValue(KEY_PREFIX + name, encoded).thenApply(ControllerLog::decodeEntry);
   }
 
   /**

@@ -37,8 +37,13 @@ public final class LogSequence<T> {
    * Values are decided one after the other, so a replacement controller recovers a prefix of them.
    */
   public CompletableFuture<?> appendValue(T value) {
+    return appendValue(value, DecisionProposal.Store.NONE);
+  }
+
+  /** Like the other overload. {@code store} gets the entry before the ledger. */
+  public CompletableFuture<?> appendValue(T value, DecisionProposal.Store store) {
     LogKey<T> key = createKey(entryCount++);
-    lastDecision = lastDecision.thenCompose(unused -> log.decideValue(key, value));
+    lastDecision = lastDecision.thenCompose(unused -> log.decideValue(key, value, store));
     return lastDecision;
   }
 

@@ -9,6 +9,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.MachineMonitor;
+import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.recording.observation.RoundObservation;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -21,6 +22,7 @@ import org.lossmeter.settings.Role;
  */
 final class FailoverDeadlines {
   private final TrialContext context;
+  private final DecisionProposal.Store proposalStore;
   private final Runnable expiryListener;
   private final LogSequence<Expiry> expiryLog;
   private final List<Expiry> expiries;
@@ -43,7 +45,9 @@ final class FailoverDeadlines {
   }
 
   /** Adopts the expiries of earlier controllers. {@code expiryListener} runs after each new one. */
-  FailoverDeadlines(TrialContext context, Runnable expiryListener) {
+  FailoverDeadlines(
+      TrialContext context, DecisionProposal.Store proposalStore, Runnable expiryListener) {
+    this.proposalStore = proposalStore;
     this.context = context;
     this.expiryListener = expiryListener;
     this.expiryLog = new LogSequence<>(context.log(), "expired-deadlines/", Expiry.class);
@@ -128,8 +132,8 @@ final class FailoverDeadlines {
     }
     Expiry expiry = new Expiry(number, dueMillis);
     expiries.add(expiry);
+    context.timers().superviseTask(expiryLog.appendValue(expiry, proposalStore));
     expiryListener.run();
-    context.timers().superviseTask(expiryLog.appendValue(expiry));
     context.timers().superviseTask(awaitLateFailover(expiry));
     // A replacement controller dates a machine's failure from the last checkpoint.
     context.timers().superviseTask(context.processMonitor().saveCheckpoint(dueMillis));

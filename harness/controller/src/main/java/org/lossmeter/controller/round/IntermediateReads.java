@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.RowReader;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.ReadObservation;
@@ -31,6 +33,7 @@ final class IntermediateReads {
   private final TrialContext context;
 
   private final RoundReader reader;
+  private final Function<RoundRead, DecisionProposal.Store> proposalStores;
   private final Runnable decisionListener;
   private final LogSequence<RoundRead> readLog;
   private final List<RoundRead> decidedReads;
@@ -46,8 +49,13 @@ final class IntermediateReads {
 
   /** Adopts the reads of earlier controllers. {@code decisionListener} runs after each new one. */
   IntermediateReads(
-      TrialContext context, RoundPlan round, RoundReader reader, Runnable decisionListener) {
+      TrialContext context,
+      RoundPlan round,
+      RoundReader reader,
+      Function<RoundRead, DecisionProposal.Store> proposalStores,
+      Runnable decisionListener) {
     this.context = context;
+    this.proposalStores = proposalStores;
 
     this.reader = reader;
     this.decisionListener = decisionListener;
@@ -241,7 +249,7 @@ final class IntermediateReads {
     }
     lastDecision =
         CompletableFuture.allOf(lastDecision, context.monitor().saveObservations())
-            .thenCompose(unused -> readLog.appendValue(read))
+            .thenCompose(unused -> readLog.appendValue(read, proposalStores.apply(read)))
             .thenRun(() -> decidedReads.add(read))
             .thenRun(decisionListener);
     context.timers().superviseTask(lastDecision);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.AgentPort;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -15,11 +16,13 @@ import org.lossmeter.recording.observation.RestoreObservation;
 /** Copies what the restores found and repaired from the agents to the ledger. */
 final class RestoreLog {
   private final TrialContext context;
+  private final DecisionProposal.Store damageStore;
   private final Set<RestoreObservation> observations = new LinkedHashSet<>();
   private CompletableFuture<?> lastDecision = Futures.createCompleted();
 
   /** Adopts the observations of earlier controllers. */
-  RestoreLog(TrialContext context) {
+  RestoreLog(TrialContext context, DecisionProposal.Store damageStore) {
+    this.damageStore = damageStore;
     this.context = context;
     for (Optional<RestoreObservation> recovered = context.log().findRecovered(getNextKey());
         recovered.isPresent();
@@ -47,8 +50,10 @@ final class RestoreLog {
   private void addObservation(RestoreObservation observation) {
     LogKey<RestoreObservation> key = getNextKey();
     if (observations.add(observation)) {
+      DecisionProposal.Store store =
+          observation.kind().isDamage() ? damageStore : DecisionProposal.Store.NONE;
       lastDecision =
-          lastDecision.thenCompose(unused -> context.log().decideValue(key, observation));
+          lastDecision.thenCompose(unused -> context.log().decideValue(key, observation, store));
       context.timers().superviseTask(lastDecision);
     }
   }

@@ -5,11 +5,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.cluster.SettleCondition;
 import org.lossmeter.controller.fault.HarnessFaults;
+import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
@@ -26,6 +29,7 @@ public final class Round {
   private final TrialContext context;
   private final RoundPlan plan;
   private final HarnessFaults harnessFaults;
+  private final Publisher publisher;
   private final FaultStage faultStage;
   private final IntermediateReads intermediateReads;
   private @Nullable PromotionCounters promotionCounters;
@@ -33,21 +37,34 @@ public final class Round {
   /** Null until the effects have ended. */
   private @Nullable RoundReport faultReport;
 
-  /**
-   * Adopts what earlier controllers decided for the round. {@code readListener} runs when the
-   * ledger has decided an intermediate read.
-   */
+  /** Leaves the round's possible findings with the agents. */
+  interface Publisher {
+    /** Precedes the decision of the last read of {@code report}. */
+    CompletableFuture<?> proposeRead(
+        DecisionProposal decision, CompletableFuture<?> stepEffects, Supplier<RoundReport> report);
+
+    /** Precedes the decision of a {@code report} that withholds the fault. */
+    CompletableFuture<?> proposeDegradation(DecisionProposal decision, RoundReport report);
+
+    /** Follows the decision of an intermediate read. */
+    void publishReads();
+  }
+
+  /** Adopts what earlier controllers decided for the round. */
   Round(
       TrialContext context,
       RoundPlan plan,
       HarnessFaults harnessFaults,
       RoundReader reader,
-      Runnable readListener) {
+      Publisher publisher) {
+    this.publisher = publisher;
     this.context = context;
     this.plan = plan;
     this.harnessFaults = harnessFaults;
     this.faultStage = new FaultStage(context, plan, harnessFaults, this::monitorPromotions);
-    this.intermediateReads = new IntermediateReads(context, plan, reader, readListener);
+    this.intermediateReads =
+        new IntermediateReads(
+            context, plan, reader, this::createReadStore, publisher::publishReads);
     this.faultReport = context.log().findRecovered(getEndKey()).orElse(null);
   }
 
@@ -60,6 +77,22 @@ public final class Round {
   /** Updates the steps' effects for {@link #describeProgress}. */
   CompletableFuture<Void> fetchEffects() {
     return faultReport == null ? faultStage.fetchEffects() : Futures.createCompleted();
+  }
+
+  private DecisionProposal.Store createReadStore(RoundRead read) {
+    List<RoundRead> reads =
+        Stream.concat(intermediateReads.listDecidedReads().stream(), Stream.of(read)).toList();
+    return decision ->
+        publisher.proposeRead(
+            decision, fetchEffects(), () -> describeProgress().withIntermediateReads(reads));
+  }
+
+  private CompletableFuture<RoundReport> decideEnd(RoundReport report) {
+    DecisionProposal.Store store =
+        report.degraded()
+            ? decision -> publisher.proposeDegradation(decision, report)
+            : DecisionProposal.Store.NONE;
+    return context.log().decideValue(getEndKey(), report, store);
   }
 
   private LogKey<RoundReport> getEndKey() {
@@ -90,7 +123,9 @@ public final class Round {
   CompletableFuture<RoundReport> runFault(long steadyMillis, long dueMillis) {
     return context
         .log()
-        .computeOnce(getEndKey(), () -> faultStage.runStage(steadyMillis, dueMillis))
+        .findRecovered(getEndKey())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> faultStage.runStage(steadyMillis, dueMillis).thenCompose(this::decideEnd))
         .thenApply(
             report -> {
               faultReport = report;

@@ -24,9 +24,11 @@ import org.lossmeter.controller.cluster.ClusterSetup;
 import org.lossmeter.controller.fault.HarnessFaults;
 import org.lossmeter.controller.fault.PromotionTerms;
 import org.lossmeter.controller.load.RateReduction;
+import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.log.LargeValue;
 import org.lossmeter.controller.log.LogKey;
 import org.lossmeter.controller.port.RecordingPort;
+import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.RoleObservation;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -42,8 +44,8 @@ import org.lossmeter.settings.RoundSchedule;
  */
 public final class RoundSequence {
   private static final LogKey<End> FAILED_END = new LogKey<>("rounds/failure", End.class);
-  private static final LogKey<SealedEnd> FAILED_FINAL_READ =
-      new LogKey<>("rounds/final-failure", SealedEnd.class);
+  private static final LogKey<FinalReadFailure> FAILED_FINAL_READ =
+      new LogKey<>("final-read/failure", FinalReadFailure.class);
 
   private final TrialContext context;
   private final HarnessFaults harnessFaults;
@@ -65,6 +67,8 @@ public final class RoundSequence {
 
   /** Null while the rounds continue. */
   private @Nullable End publishedEnd;
+
+  private @Nullable FinalReadFailure finalReadFailure;
 
   /**
    * How the rounds ended.
@@ -88,8 +92,22 @@ public final class RoundSequence {
     }
   }
 
-  /** An end that is decided after the seal, when the ledger stores no {@link LargeValue}. */
-  record SealedEnd(End end) {}
+  /**
+   * A final read that failed while every machine answered. It omits the last round, because the
+   * sealed ledger stores no {@link LargeValue}.
+   */
+  public record FinalReadFailure(Invalidity invalidity, RoundsFailure operation) {
+    /** Returns {@code end} with this failure, unless it has one. */
+    public End addTo(End end) {
+      return end.failure() != null
+          ? end
+          : new End(
+              end.unreadRound(),
+              "the final read failed: " + invalidity.detail(),
+              end.interrupted(),
+              operation);
+    }
+  }
 
   /** Adopts the rounds of earlier controllers. */
   public RoundSequence(
@@ -109,9 +127,9 @@ public final class RoundSequence {
                 context, new TrialRecords(context, setup.servers()), evidence, harnessFaults),
             finishedRounds::size,
             this::describeRound);
-    this.restoreLog = new RestoreLog(context);
+    this.restoreLog = new RestoreLog(context, this::proposeOpenRound);
     this.rateReduction = new RateReduction(context);
-    this.deadlines = new FailoverDeadlines(context, this::publishOpenRound);
+    this.deadlines = new FailoverDeadlines(context, this::proposeOpenRound, this::publishOpenRound);
     this.firstRound = createRound(1, setup.primary());
     restored = new ClusterRestore.Result(setup.primary(), 0, 0, /* loadInterrupted= */ false);
     for (Optional<RoundReport> report = context.log().findRecovered(getResultKey());
@@ -120,12 +138,8 @@ public final class RoundSequence {
       addFinishedRound(report.get());
       restored = context.log().findRecovered(getRestoreKey()).orElse(null);
     }
-    publishedEnd =
-        context
-            .log()
-            .findRecovered(FAILED_END)
-            .or(() -> context.log().findRecovered(FAILED_FINAL_READ).map(SealedEnd::end))
-            .orElse(null);
+    publishedEnd = context.log().findRecovered(FAILED_END).orElse(null);
+    finalReadFailure = context.log().findRecovered(FAILED_FINAL_READ).orElse(null);
   }
 
   /** Returns the last finished round if its restore is due or under way, and otherwise null. */
@@ -172,7 +186,7 @@ public final class RoundSequence {
   /** Leaves the way in which the rounds ended with the agents, where it outlasts the ledger. */
   public CompletableFuture<?> publishEnd(End end) {
     if (publishedEnd == null || publishedEnd.failure() == null) {
-      publishedEnd = end;
+      publishedEnd = finalReadFailure == null ? end : finalReadFailure.addTo(end);
     }
     return segments.publishOpenRound();
   }
@@ -204,13 +218,18 @@ public final class RoundSequence {
   }
 
   private SegmentBuilder.Input describeRound(int number, RoundReport report, boolean finished) {
+    return describeRound(number, report, finished, finished ? null : publishedEnd);
+  }
+
+  private SegmentBuilder.Input describeRound(
+      int number, RoundReport report, boolean finished, @Nullable End end) {
     return new SegmentBuilder.Input(
         report.withRestore(restoreLog.listObservations(number - 1)),
         number == 1 ? null : finishedRounds.get(number - 2).getLastRead(),
         finished
             ? deadlines.listLastingEvents(number, report.observation())
             : deadlines.listEvents(number),
-        finished ? null : publishedEnd);
+        end);
   }
 
   private RoundReport describeUnfinishedRound() {
@@ -243,30 +262,37 @@ public final class RoundSequence {
 
   /** A replacement controller must not repeat an operation whose failure the agents hold. */
   private CompletableFuture<End> recordFailure(End end) {
-    return decideFailure(end, () -> context.log().decideValue(FAILED_END, end));
+    return end.failure() == null
+        ? CompletableFuture.completedFuture(end)
+        : decideFailure(FAILED_END, end, end)
+            .thenCompose(decided -> publishEnd(decided).thenApply(unused -> decided));
   }
 
-  /** Like {@link #recordFailure(End)}, after the seal. */
-  public CompletableFuture<End> recordFinalFailure(End end) {
-    return decideFailure(
-        end,
-        () ->
-            context
-                .log()
-                .decideValue(FAILED_FINAL_READ, new SealedEnd(end))
-                .thenApply(SealedEnd::end));
+  /** Returns the failure of this controller's final read, or of an earlier one's. */
+  public Optional<FinalReadFailure> findFinalReadFailure() {
+    return Optional.ofNullable(finalReadFailure);
   }
 
-  private CompletableFuture<End> decideFailure(End end, Supplier<CompletableFuture<End>> decision) {
-    if (end.failure() == null) {
-      return CompletableFuture.completedFuture(end);
-    }
-    publishedEnd = end;
+  /** Like {@link #recordFailure(End)}, for the final read that follows {@code end}. */
+  public CompletableFuture<FinalReadFailure> recordFinalFailure(End end, FinalReadFailure failure) {
+    return decideFailure(FAILED_FINAL_READ, failure, failure.addTo(end))
+        .thenCompose(
+            decided -> {
+              finalReadFailure = decided;
+              return publishEnd(end).thenApply(unused -> decided);
+            });
+  }
+
+  private <T> CompletableFuture<T> decideFailure(LogKey<T> key, T value, End failedEnd) {
+    publishedEnd = failedEnd;
     return context
         .monitor()
         .saveObservations()
-        .thenCompose(unused -> decision.get())
-        .thenCompose(decided -> publishEnd(decided).thenApply(unused -> decided));
+        .thenCompose(unused -> context.log().decideValue(key, value, this::proposeOpenRound));
+  }
+
+  private CompletableFuture<?> proposeOpenRound(DecisionProposal decision) {
+    return segments.proposeDecision(decision, describeRound(finishedRounds.size() + 1));
   }
 
   private CompletableFuture<?> proposeRound(RoundReport report) {
@@ -362,6 +388,10 @@ public final class RoundSequence {
       return End.ofStopRequest(null);
     }
     context.progress().setActivity("degraded before the fault");
+    return createDegradedEnd(number, report);
+  }
+
+  private static End createDegradedEnd(int number, RoundReport report) {
     return number == 1
         ? new End(report, null)
         : new End(null, describeDegradation(number, report), false, findReplicationFailure(report));
@@ -573,7 +603,36 @@ public final class RoundSequence {
         RoundPlan.create(context.plan().settings(), number, primary),
         harnessFaults,
         reader,
-        this::publishInBackground);
+        new RoundPublisher(number));
+  }
+
+  private final class RoundPublisher implements Round.Publisher {
+    private final int number;
+
+    RoundPublisher(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public CompletableFuture<?> proposeRead(
+        DecisionProposal decision, CompletableFuture<?> stepEffects, Supplier<RoundReport> report) {
+      return segments.proposeIntermediateRead(
+          decision, stepEffects, () -> describeRound(number, report.get(), /* finished= */ false));
+    }
+
+    @Override
+    public CompletableFuture<?> proposeDegradation(DecisionProposal decision, RoundReport report) {
+      End end = createDegradedEnd(number, report);
+      return end.failure() == null
+          ? Futures.createCompleted()
+          : segments.proposeDecision(
+              decision, describeRound(number, RoundReport.NONE, /* finished= */ false, end));
+    }
+
+    @Override
+    public void publishReads() {
+      publishInBackground();
+    }
   }
 
   private LogKey<RoundReport> getResultKey() {

@@ -11,11 +11,14 @@ import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.AgentGroup;
 import org.lossmeter.controller.async.Futures;
+import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.port.AgentPort;
+import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.history.HistorySegment;
 import org.lossmeter.recording.history.SegmentId;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -72,6 +75,35 @@ final class SegmentPublisher {
                           completeProposal = complete ? segment : null;
                           return copySegment(segment);
                         }));
+  }
+
+  /**
+   * Stores {@code decision} with the unfinished round of {@code input}, which shows its finding.
+   */
+  CompletableFuture<?> proposeDecision(DecisionProposal decision, SegmentBuilder.Input input) {
+    return buildProposal(input).thenCompose(segment -> copySegment(addDecision(segment, decision)));
+  }
+
+  /** Like {@link #proposeDecision}, with the evidence of {@link #publishIntermediateReads}. */
+  CompletableFuture<?> proposeIntermediateRead(
+      DecisionProposal decision,
+      CompletableFuture<?> stepEffects,
+      Supplier<SegmentBuilder.Input> input) {
+    return awaitEvidence(CompletableFuture.allOf(context.events().fetchWorkerEvents(), stepEffects))
+        .thenCompose(
+            complete ->
+                buildProposal(input.get())
+                    .thenCombine(
+                        context.monitor().saveObservations(), (segment, unused) -> segment))
+        .thenCompose(segment -> copySegment(addDecision(segment, decision)));
+  }
+
+  private static HistorySegment addDecision(HistorySegment segment, DecisionProposal decision) {
+    Recording recording = segment.recording();
+    return new HistorySegment(
+        segment.id(),
+        recording.withEvents(
+            Stream.concat(recording.events().stream(), Stream.of(decision.toEvent())).toList()));
   }
 
   private CompletableFuture<HistorySegment> buildProposal(SegmentBuilder.Input input) {

@@ -9,7 +9,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.ledger.DecisionCompression;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Reason;
@@ -138,10 +137,7 @@ class FinalReadTest {
             .map(DecisionCompression::decompressValue)
             .map(value -> new String(value, StandardCharsets.UTF_8))
             .toList();
-    KnownIssue.expectFailure(
-        "samples-exceed-decision",
-        "load_samples",
-        () -> assertThat(decisions).noneMatch(json -> json.contains("load_samples")));
+    assertThat(decisions).noneMatch(json -> json.contains("load_samples"));
   }
 
   @Test

@@ -3,17 +3,18 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Invalidity;
@@ -25,12 +26,15 @@ import org.lossmeter.recording.RowScan;
 import org.lossmeter.recording.TrialRecord;
 import org.lossmeter.recording.observation.LoadObservation;
 import org.lossmeter.recording.observation.Observations;
+import org.lossmeter.recording.observation.ReadObservation;
+import org.lossmeter.recording.observation.RestoreObservation;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.RoundTally;
 import org.lossmeter.result.TrialResult;
 import org.lossmeter.rules.campaign.AttemptRules;
 import org.lossmeter.rules.history.SegmentList;
+import org.lossmeter.rules.history.UncommittedHistory;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.simulation.kernel.Simulator;
@@ -89,12 +93,86 @@ class RecordedFindingsTest {
   void committedFailureCountsIfNoControllerOutlastsItsDecision() {
     trial.cluster.restoreFailure = new IOException("diverged");
     killControllerAtDecision(trial, "rounds/failure");
-    RoundTally rounds = tallyRounds(trial.agent.segments, InvalidityRules.COORDINATOR_EXIT);
 
-    KnownIssue.expectFailure(
-        "committed-failure-without-controller",
-        "unresolved rounds",
-        () -> assertThat(rounds.unresolved()).as("unresolved rounds").isEqualTo(1));
+    assertOneUnresolvedRound(trial);
+  }
+
+  @Test
+  void committedFinalFailureCountsIfNoControllerOutlastsItsDecision() {
+    FakeTrial single = createSingleRound(100);
+    single.cluster.preparationFailure = new IOException("the table is corrupt");
+    killControllerAtDecision(single, "final-read/failure");
+
+    assertOneUnresolvedRound(single);
+  }
+
+  @Test
+  void committedReplicationFailureCountsIfNoControllerOutlastsItsDecision() {
+    trial.cluster.restoreListener =
+        () ->
+            trial.runAt(
+                trial.simulator.getNowMillis() + 100,
+                () -> trial.cluster.replicationFailure = new IOException("no replica"));
+    killControllerAtDecision(trial, "round-2/fault/end");
+
+    assertOneUnresolvedRound(trial);
+  }
+
+  @Test
+  void committedDamageCountsIfNoControllerOutlastsItsDecision() {
+    trial.agent.restoreObservations.add(
+        new RestoreObservation(1, "database-1", RestoreObservation.Kind.MISSING_ROWS, 4, ""));
+    killControllerAtDecision(trial, "restore/0");
+
+    assertOneUnresolvedRound(trial);
+  }
+
+  @Test
+  void committedIntermediateLossCountsIfNoControllerOutlastsItsDecision() {
+    trial.cluster.linearLog = null;
+    trial.rows.absent.add(1, 11, 30);
+    killControllerAtDecision(trial, "/read/0");
+
+    Invalidity abort = InvalidityRules.COORDINATOR_EXIT;
+    assertThat(tallyRounds(trial.agent.segments, abort).withLoss()).isEqualTo(1);
+    assertThat(
+            UncommittedHistory.createRecording(
+                    trial.agent.segments.reconcile(abort).trial().withObservations(null),
+                    List.of(),
+                    trial.agent.segments)
+                .events())
+        .noneMatch(event -> event.kind().equals(EventKinds.DECISION_PROPOSED));
+  }
+
+  @Test
+  void replacementAdoptsAnIntermediateReadThatOnlyAnAgentStored() {
+    trial.cluster.linearLog = null;
+    trial.rows.absent.add(1, 11, 30);
+    List<ReadObservation> proposedReads = new ArrayList<>();
+    replaceControllerAtSegment(
+        trial,
+        segment -> !segment.reads().isEmpty(),
+        segment -> {
+          proposedReads.addAll(segment.trial().observations().getRound(1).intermediateReads());
+          assertThat(trial.ledger.getDecisions().keySet())
+              .noneMatch(key -> key.endsWith("/read/0"));
+        });
+
+    assertThat(trial.runToRecording().observations().getRound(1).intermediateReads())
+        .first()
+        .isEqualTo(proposedReads.get(0));
+  }
+
+  @Test
+  void replacementAdoptsAFinalFailureThatOnlyAnAgentStored() {
+    FakeTrial single = createSingleRound(100);
+    single.cluster.preparationFailure = new IOException("the table is corrupt");
+    replaceControllerAtSegment(
+        single,
+        segment -> segment.trial().observations().roundsFailure() != null,
+        segment -> single.cluster.preparationFailure = null);
+
+    assertThat(single.runToRecording().invalidity().reason()).isEqualTo(Reason.FINAL_READ_FAILED);
   }
 
   @Test
@@ -339,9 +417,32 @@ class RecordedFindingsTest {
     running.agent.segmentFilter = () -> !decided.getAsBoolean();
     running.startController();
     while (!decided.getAsBoolean()) {
+      assertThat(running.simulator.getNowMillis()).as(keySuffix).isLessThan(600_000);
       running.simulator.runNextEvent();
     }
     running.killController();
+  }
+
+  /** Runs {@code change} at the first segment that has {@code finding}, and drops its reply. */
+  private static void replaceControllerAtSegment(
+      FakeTrial running, Predicate<Recording> finding, Consumer<Recording> change) {
+    running.agent.segmentListener =
+        segment -> {
+          if (!finding.test(segment.recording())) {
+            return false;
+          }
+          running.agent.segmentListener = later -> false;
+          change.accept(segment.recording());
+          running.runAt(running.simulator.getNowMillis() + 100, running::startController);
+          return true;
+        };
+  }
+
+  private static void assertOneUnresolvedRound(FakeTrial ended) {
+    assertThat(ended.agent.segments.listSegments()).as("segments").isNotEmpty();
+    assertThat(tallyRounds(ended.agent.segments, InvalidityRules.COORDINATOR_EXIT).unresolved())
+        .as("unresolved rounds")
+        .isEqualTo(1);
   }
 
   private static RoundTally tallyRounds(SegmentList segments, Invalidity abort) {

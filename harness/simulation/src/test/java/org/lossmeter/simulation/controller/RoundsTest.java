@@ -235,9 +235,10 @@ class RoundsTest {
 
     assertThat(trial.runToRecording().invalidity()).isNull();
     assertThat(trial.getObservations().roundsFailure().kind()).isEqualTo(RoundsFailure.Kind.READ);
+    // One prefix ends with the open segment, and one with the proposed segment.
     assertThat(trial.agent.segments.selectUnsealed().listFindingsOfEachPrefix())
         .flatExtracting(RoundFindings::reasons)
-        .containsExactly(Reason.ROUND_READ_FAILED);
+        .containsExactly(Reason.ROUND_READ_FAILED, Reason.ROUND_READ_FAILED);
     // FakeRows has no acks for a round that only the final read covers.
     assertThat(trial.agent.segments.listFindings())
         .flatExtracting(RoundFindings::reasons)
