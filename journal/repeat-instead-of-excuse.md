@@ -41,7 +41,7 @@ What cannot be repeated keeps an excuse, and makes its round uncovered or exclud
 ## Wrong guesses
 
 - The first twin of a dropped round passed without the fix. The simulation built segments in no time, and the check ignored decided intermediate reads. It now replays the ledger for 3 s after a failure.
-- Publishing a failure before its decision seemed safer. But a replacement that does not know of it repeats the operation, and its segment supersedes the finding.
+- Publishing a failure before its decision seemed safer. But a replacement that does not know of it repeats the operation, and its segment supersedes the finding. It became right once [a replacement adopted it](bugs/committed-failure-without-controller.md).
 
 ## The controller's calls whose failure could become "nothing"
 
@@ -49,6 +49,7 @@ What cannot be repeated keeps an excuse, and makes its round uncovered or exclud
 |---|---|---|
 | `FinalReadCopies.listEarlierCopies` | A failed listing was an empty one | Each agent must reply or be lost |
 | `FinalReadCopies.storeFindings` | Failures were ignored | An abort repeats it, and is not exempt unless an agent confirms |
+| `ProposalRecovery.listSegments` | Did not exist | [A silent agent is skipped](bugs/committed-failure-without-controller.md). A listed proposal must be fetched, unless its agents are lost |
 | `SegmentPublisher.copySegment` | Failures were ignored | Unchanged while the rounds run, because the ledger has the round and the next segment catches up. An abort delivers what is unconfirmed, and judges it if no agent stores it |
 | `EventCollector.fetchEvents` | Keeps the earlier events | Unchanged. It adds `events_missing` for every machine whose events a rule needs, and such a round is not kept |
 | `ClusterRestore.saveAndFail` | Ignores an unreachable agent | Unchanged. The restore is repeated or its round is not kept |

@@ -19,8 +19,7 @@ This makes "committed" imply "counted". It does not make a read durable any soon
 | Propose a failed read or restore in the same way | Built. `RecordedFindingsTest.replacementDoesNotRepeatARestoreThatFailed` then failed: a successor does not know an undecided failure, repeats the operation, and may succeed. Successors are far more common than their absence |
 | Propose an intermediate read | Built, and dropped for the same reason. Its primary may be gone, so a successor cannot repeat it |
 
-**Still open.** Those two kinds of decision are still copied after the ledger has them: the known issue `committed-failure-without-controller`. A fix must make the decision and its segment
-one record. The segment could go into the ledger's stream of rows, from which an agent would fetch it after an abort.
+Those two kinds of decision [were fixed later](committed-failure-without-controller.md).
 
 **Cost.** Each round stores one more segment on each agent, of about 16 KB. It is built only once.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That failure has a key of its own, whose value is stored in the decision, as before.
 
-**Cost.** It is again subject to a decision's size limit, which the samples of a very long last fault can exceed.
+**Cost.** It was again subject to a decision's size limit, until it [omitted the round's samples](samples-exceed-decision.md).
 
 **Test.** The scripted ledger refuses a large value after the seal, so `FinalReadTest` covers it.

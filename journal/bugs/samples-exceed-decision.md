@@ -9,8 +9,8 @@ and were ordinary decisions.
 
 **Fix.** Both are now large values too. That [broke the failure of a final read](final-failure-after-seal.md), which is decided after the seal has closed the stream.
 
-**Still open.** That one decision holds the last round's samples again. It could omit the round, which the end of the load already stores. That was not tried.
+That decision held the last round's samples again, until it was removed. The failure now has one small decision, and a replacement controller takes the round from the end of the load.
 
 **Cost.** One more commit of the ledger at the end of the load.
 
-**Test.** `RoundsTest.noDecisionHoldsARoundsSamples`, and the expected failure in `FinalReadTest`.
+**Test.** `RoundsTest.noDecisionHoldsARoundsSamples`, and `FinalReadTest.decisionOfAFailedReadHoldsNoSamples`.

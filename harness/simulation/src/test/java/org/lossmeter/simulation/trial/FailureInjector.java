@@ -28,6 +28,7 @@ final class FailureInjector {
   private Runnable rowReturn;
   private int round = 1;
   private boolean restoring;
+  private long decidedReadCount;
 
   FailureInjector(TrialEnvironment environment, Scenario scenario) {
     this.environment = environment;
@@ -55,8 +56,13 @@ final class FailureInjector {
       restoring = false;
     }
     restoring |= Stage.RESTORE.beginsWith(request);
+    boolean readDecided =
+        pendingFailures.stream().anyMatch(failure -> failure.stage() == Stage.SEGMENT)
+            && updateDecidedReads();
     for (MachineFailure failure : List.copyOf(pendingFailures)) {
-      if (failure.stage().beginsWith(request) && round >= failure.round()) {
+      boolean begun =
+          failure.stage() == Stage.SEGMENT ? readDecided : failure.stage().beginsWith(request);
+      if (begun && round >= failure.round()) {
         pendingFailures.remove(failure);
         simulator.scheduleTask(
             failure.delayMillis() * Simulator.MILLISECOND, () -> failMachine(failure));
@@ -67,6 +73,16 @@ final class FailureInjector {
       environment.failures().recordRoundStart();
       toggleOldRows();
     }
+  }
+
+  /** Returns whether the ledger has decided a read since the last call. */
+  private boolean updateDecidedReads() {
+    long previousCount = decidedReadCount;
+    decidedReadCount =
+        environment.ledger().getDecisions().keySet().stream()
+            .filter(key -> key.endsWith("fault/result") || key.contains("fault/read/"))
+            .count();
+    return decidedReadCount > previousCount;
   }
 
   private void failProcess(Scenario.Failure failure) {

@@ -15,8 +15,11 @@ enum Stage {
   CHECKPOINT("takeCheckpoint"),
   READ("readNewRows"),
   ROW_STORAGE("storeRows"),
-  /** The ledger has stored the rows of a read, and no agent has its segment yet. */
-  SEGMENT("replayCommitted"),
+  /**
+   * The ledger has just decided a read, and no agent has its open or closed segment yet. It begins
+   * with the next request of any kind.
+   */
+  SEGMENT(""),
   RESTORE("restoreNode"),
   LOAD_END("stopLoad"),
   SEAL("sealStreams"),
