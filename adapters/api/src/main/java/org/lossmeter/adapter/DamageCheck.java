@@ -56,22 +56,43 @@ public record DamageCheck(
         reportDamage(missing.getCardinality(), DETAIL + primary);
       }
     } catch (IOException e) {
-      Throwable damage = ExceptionUtils.throwableOfType(e, DamagedTableException.class);
-      if (damage != null) {
-        reportDamage(0, String.valueOf(damage.getMessage()));
-      } else {
-        LoggerFactory.getLogger(DamageCheck.class)
-            .warn("{} was not checked before its restore: {}", node, Failures.describeFailure(e));
-      }
+      handleFailure(node, e);
+    }
+  }
+
+  /** {@code subject} names what the read with {@code failure} should have checked. */
+  private void handleFailure(String subject, IOException failure) {
+    Throwable damage = ExceptionUtils.throwableOfType(failure, DamagedTableException.class);
+    if (damage != null) {
+      reportDamage(0, String.valueOf(damage.getMessage()));
+    } else {
+      LoggerFactory.getLogger(DamageCheck.class)
+          .warn(
+              "{} was not checked before its restore: {}",
+              subject,
+              Failures.describeFailure(failure));
     }
   }
 
   private IdentitySet findMissingRows() throws IOException {
     // The probes show the node's progress, so they are read first.
     IdentitySet probes = readProbes();
+    try {
+      return findMissingRows(probes.union(readApplicationRows()));
+    } catch (IOException e) {
+      if (ExceptionUtils.throwableOfType(e, DamagedTableException.class) != null) {
+        throw e;
+      }
+      // The probes alone prove which probes are missing.
+      handleFailure("the application's table on " + node, e);
+      return createSlots().selectProbeWrites(findMissingRows(probes));
+    }
+  }
+
+  private IdentitySet findMissingRows(IdentitySet stored) {
     return expected.findMissingRows(
         node,
-        probes.union(readApplicationRows()),
+        stored,
         createSlots(),
         /* ordered= */ context.plan().settings().load().retries() == 0);
   }

@@ -8,8 +8,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.AdapterContext;
+import org.lossmeter.adapter.ApplicationSupport;
 import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapter.DamagedTableException;
 import org.lossmeter.adapter.DatabaseAdapter;
@@ -31,7 +34,11 @@ import org.lossmeter.settings.topology.Topology;
 
 /** Launches {@link AppenderMain} as database-1, a forking shell as database-2, and fails for 3. */
 public final class FakeAdapter
-    implements DatabaseAdapter, NodeUsageSupport, NodeLauncher, LogDamageSupport {
+    implements DatabaseAdapter,
+        NodeUsageSupport,
+        NodeLauncher,
+        LogDamageSupport,
+        ApplicationSupport {
   static final String NEWER_LOG_FILE = "log.1";
 
   /** Files beside an attached cluster's password file, which set the result of a usage query. */
@@ -49,6 +56,20 @@ public final class FakeAdapter
 
   /** Runs during each read of a node, which then fails. */
   static volatile Runnable readListener = () -> {};
+
+  /** If set, a read of a node on this thread passes its rows to this instead of failing. */
+  static final ThreadLocal<@Nullable Consumer<RowSink>> ROW_SOURCE = new ThreadLocal<>();
+
+  @Override
+  public Account describeApplicationAccount(AdapterContext context) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void readApplicationRows(AdapterContext context, String node, RowConsumer rows)
+      throws IOException {
+    throw new IOException("the application's query timed out on " + node);
+  }
 
   @Override
   public String getType() {
@@ -168,6 +189,11 @@ public final class FakeAdapter
 
       @Override
       public void readState(String node, Supplier<RowSink> sinks) throws IOException {
+        Consumer<RowSink> source = ROW_SOURCE.get();
+        if (source != null) {
+          source.accept(sinks.get());
+          return;
+        }
         readListener.run();
         throw new DamagedTableException("the table of " + node + " is corrupt");
       }
