@@ -25,6 +25,8 @@ import org.lossmeter.recording.Invalidity;
 import org.lossmeter.rules.trial.HarnessFailureRules;
 import org.lossmeter.rules.trial.InvalidityRules;
 import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /**
  * Takes one attempt from wherever its predecessors left it to a committed recording, or aborts it.
@@ -230,7 +232,7 @@ public final class TrialController {
             unused ->
                 log.findRecovered(SETUP_END).isPresent()
                     ? new ProposalRecovery(context).adoptProposals()
-                    : Futures.createCompleted())
+                    : requireSetupMachines())
         .thenCompose(unused -> log.computeOnce(SETUP_END, new ClusterSetup(context)::setUpCluster))
         .thenCompose(
             setup -> {
@@ -249,6 +251,29 @@ public final class TrialController {
                       });
             })
         .thenCompose(ports.recording()::commitRecording);
+  }
+
+  /**
+   * The coordinator ends a set-up that loses any other machine. It moves the controller instead,
+   * because only the ledger shows whether set-up had ended.
+   */
+  private CompletableFuture<Void> requireSetupMachines() {
+    AttemptPlan plan = context.plan();
+    Optional<ProcessPlan> lost =
+        plan.processes().stream()
+            .filter(process -> process.role() != Role.LEDGER)
+            .filter(process -> plan.formerControllerAgents().contains(process.agent()))
+            .filter(
+                process ->
+                    !process.agent().equals(plan.getProcess(Role.CONTROLLER.formatName(1)).agent()))
+            .findFirst();
+    return lost.isEmpty()
+        ? Futures.createCompleted()
+        : CompletableFuture.failedFuture(
+            new AttemptAbortedException(
+                InvalidityRules.describeLostAgents(
+                    "the agent %s of %s was lost during set-up"
+                        .formatted(lost.get().agent(), lost.get().name()))));
   }
 
   private void reportMajorityLoss(String detail) {

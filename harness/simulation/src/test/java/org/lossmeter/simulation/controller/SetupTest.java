@@ -43,6 +43,21 @@ class SetupTest {
   }
 
   @Test
+  void controllerThatLeftALostMachineDoesNotRetrySetUp() {
+    trial.cluster.replicationFailure = new IOException("database-1 is down");
+    FakeAgent lostAgent = trial.moveToOwnAgent("database-1");
+    trial.runAt(1_000, trial::killController);
+    trial.runAt(1_000, () -> lostAgent.reachable = false);
+    trial.runAt(20_000, () -> trial.moveControllerFrom("database-1", 19_000));
+
+    Invalidity abort = trial.runToAbort();
+
+    assertThat(abort.cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(abort.beforeFault()).isTrue();
+    assertThat(trial.simulator.getNowMillis()).as("virtual milliseconds").isLessThan(25_000);
+  }
+
+  @Test
   void serverChangeThatEndsWithThePrimaryIsRecorded() {
     trial.runAt(9_990, () -> trial.cluster.version = "2");
     trial.agent.killListener = () -> trial.cluster.version = "1";
