@@ -1,11 +1,17 @@
-# SIGTERM to a campaign's whole process tree discards its finished rounds
+# SIGTERM to a campaign's whole process tree discarded its finished rounds
 
-**Reproduced** on real processes by a developer (a model). **Not fixed.**
+**Found by** a developer (a model), on real processes.
 
 **Symptom.** systemd's default `KillMode` signals every process of a service. A campaign without an inventory got that after two of four rounds, and exited with 1. `--resume` ran all four again.
-No round became unresolved.
+It erased no finding: in one run each, a loss and a failed restore counted after `--resume`.
 
-**Cause.** The signal also ends the local agent and all ledger nodes. An attempt whose ledger cannot confirm its majority keeps no clean round.
+**Cause.** The signal also ended the local agent and all ledger nodes. An attempt whose ledger cannot confirm its majority keeps no clean round.
 
-**Why it stays.** The agent and the ledger nodes would have to ignore SIGTERM, which `harness_faults` can send them on purpose. The database servers would still get it, as an unplanned fault during
-the round that is being finished. That was not tried. With `KillMode=mixed`, only the coordinator gets the signal.
+**Fix.** The local agent and the shared ledger JVMs delay their shutdown until their parent ends them. The servers still get the signal, so the agent reports `agent_lost` for every process but the ledger nodes.
+It restarts the controller, which then ends the attempt as after any lost machine: it publishes the ledger's decisions and confirms the majority.
+
+**Rejected.** Letting the agent only outlast the signal. The replacement controller would blame the dead servers on the database, and that unresolved round would rule out a "yes".
+
+**Cost.** The command exits after 12 to 15 s instead of 0.5 s. SIGTERM alone no longer ends the local agent or a shared ledger JVM. The ledger nodes of a trial with `harness_faults` still exit on it.
+
+**Test.** `InterruptedCampaignTest.signalToEveryProcessKeepsTheFinishedRounds`. The first case now keeps two rounds, and `--resume` runs the other two.

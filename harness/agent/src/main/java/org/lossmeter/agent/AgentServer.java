@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import org.lossmeter.agent.attempt.Attempt;
 import org.lossmeter.agent.service.AgentMetrics;
 import org.lossmeter.agent.service.AgentService;
 import org.lossmeter.agent.service.AttemptRegistry;
@@ -85,6 +86,11 @@ public final class AgentServer implements AutoCloseable {
   /** Returns the agent's metrics in the Prometheus text format. */
   public String formatMetrics() {
     return AgentMetrics.formatMetrics(attempts.listAttempts());
+  }
+
+  /** Reports this machine as lost to each attempt that has started, and keeps serving them. */
+  void markMachineLost() {
+    attempts.listAttempts().forEach(Attempt::markMachineLost);
   }
 
   @Override

@@ -202,6 +202,14 @@ public final class Attempt {
     }
   }
 
+  /** Makes the controller end the attempt, as after the loss of this machine. */
+  public void markMachineLost() {
+    Deployment current = deployment;
+    if (current != null) {
+      current.markMachineLost();
+    }
+  }
+
   /** Writes no file, so it succeeds on a full disk. */
   public synchronized void stopAttempt(boolean keepData) throws IOException {
     suspendAttempt();

@@ -274,7 +274,7 @@ public final class Deployment {
         dialer.getPlan(), dialer, excludedNodes, LEDGER_PROBE_TIMEOUT);
   }
 
-  public List<Event> readRetractions() {
+  public List<Event> readRetractions() throws IOException {
     return LedgerRetractions.readEvents(dialer, LEDGER_PROBE_TIMEOUT);
   }
 
@@ -288,6 +288,11 @@ public final class Deployment {
 
   public LinkFaults getLinks() {
     return links;
+  }
+
+  /** See {@link ManagedProcess#markMachineLost}. */
+  void markMachineLost() {
+    processes.values().forEach(ManagedProcess::markMachineLost);
   }
 
   List<ProcessStatus> listStatuses() {

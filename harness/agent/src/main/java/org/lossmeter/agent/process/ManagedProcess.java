@@ -64,6 +64,7 @@ public final class ManagedProcess {
   private volatile boolean autoRestart;
   private volatile boolean retired;
   private volatile boolean moved;
+  private volatile boolean machineLost;
 
   /** An operation on the files of a process that is not running. */
   public interface FileOperation<T> {
@@ -118,6 +119,14 @@ public final class ManagedProcess {
   public void markMoved() {
     moved = true;
     unplannedExits.set(0);
+  }
+
+  /**
+   * A signal to the agent may also have ended this process, so no later failure is the database's.
+   * A ledger node outlasts that signal, or else reports its own absence.
+   */
+  public void markMachineLost() {
+    machineLost = getRole() != Role.LEDGER;
   }
 
   private void startAfterDependencies() throws IOException {
@@ -309,6 +318,8 @@ public final class ManagedProcess {
                 disk.hasRefusedWithin(DISK_EXIT_DELAY)),
         UnplannedFault.Kind.STOPPED,
         countUnplannedStopSamples(),
+        UnplannedFault.Kind.AGENT_LOST,
+        machineLost ? 1L : 0L,
         UnplannedFault.Kind.AGENT_RESTARTED,
         moved ? 0L : inheritedCount,
         UnplannedFault.Kind.DISK_FULL,
