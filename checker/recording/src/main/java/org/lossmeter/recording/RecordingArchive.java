@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.nio.file.ProviderNotFoundException;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.LocalDateTime;
@@ -52,7 +53,7 @@ public final class RecordingArchive {
    * @throws DamagedRecordingException if it is altered or malformed
    */
   public static Recording read(Path file) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+    try (FileSystem archive = openArchive(file)) {
       return RecordingReader.read(archive.getPath("/"));
     } catch (ZipException e) {
       throw describeDamage(file, e);
@@ -61,11 +62,20 @@ public final class RecordingArchive {
 
   /** Like {@link #read}, but only verifies the checksums, and so needs little memory. */
   public static void verify(Path file) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+    try (FileSystem archive = openArchive(file)) {
       Path root = archive.getPath("/");
       Manifest.parse(Manifest.readText(root)).verifyFiles(root);
     } catch (ZipException e) {
       throw describeDamage(file, e);
+    }
+  }
+
+  /** The JDK throws a {@link ZipException} only for a malformed file whose name ends in .zip. */
+  private static FileSystem openArchive(Path file) throws IOException {
+    try {
+      return FileSystems.newFileSystem(file);
+    } catch (ProviderNotFoundException e) {
+      throw new DamagedRecordingException(file.getFileName() + " is no ZIP archive", e);
     }
   }
 
