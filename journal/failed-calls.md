@@ -42,6 +42,7 @@ unsealed, the copies on the agents and their machines draining. Only a later col
 | The poll, `listSegments` and `fetchSegment` at an attempt's end | No segment | The agent has failed. Each transfer gets two tries |
 | A damaged segment | No segment | The same, unless another agent delivers it |
 | `readEvents` | No event | The same. A late collection adds an application's retraction, also to an attempt that `--resume` recorded without its agents |
+| `readRetractions` without a ledger majority | No late ack | [Fails, after reading the surviving nodes](bugs/late-ack-read-without-majority.md) |
 | `fetchRecording`, or the poll before it | An unresolved attempt, which could be sealed | Pending, and fetched again during the campaign and at its end |
 | The listing at `--resume` without an inventory | No attempt, so a rerun replaced it | Local attempts are marked too |
 | The second listing, after stopping stale attempts | That agent's copies were dropped | The first listing stays |
@@ -85,7 +86,11 @@ The controller's calls are listed [with its own change](repeat-instead-of-excuse
 `FailedCollectionTest` runs the real coordinator against the real agent service, with a scripted controller. Its twin runs have the same history with and without
 a failed download, a failed listing or a partition that heals, and must give the same loss, exit code and seal. On 0.4.0, the twins without a failure passed, and the others failed.
 
-These are named scenarios in real time. The seeded campaign and fleet simulations still model the collection, because it is blocking code.
+These are named scenarios in real time. In the seeded twin runs, each attempt that ends without a recording is also collected by the production `CopyCollector` and `SegmentCopier`, from
+the segments that its simulated agents hold. That happens without a failure, and with a failed listing or download, a truncated file, or a partition, on some agents or all. A collection that calls itself complete must have every
+finding, and the one after the failure must equal the one without it. `ScenarioMutationTest` ignores a failed transfer, accepts too few copies, and never clears a failure, and each then fails. The first run [found a bug](bugs/truncated-segment-ends-collection.md).
+
+The campaign and fleet simulations still model the collection. The mark's file, the seal and the download of a committed recording are covered only by the named scenarios.
 
 ## Costs
 

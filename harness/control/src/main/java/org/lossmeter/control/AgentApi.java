@@ -220,7 +220,7 @@ public interface AgentApi {
 
   /**
    * Returns an event for each worker process whose stream in the ledger has retracted an answer of
-   * the application. Returns none if no majority of the ledger replies within 8 s.
+   * the application. Fails if it finds none, and no majority of the ledger replies within 8 s.
    */
   CompletableFuture<List<Event>> readRetractions(String attemptId);
 

@@ -75,10 +75,11 @@ public final class LedgerSession implements AutoCloseable {
 
   /**
    * Blocks while it passes the entries of a {@link StreamSnapshot} to {@code consumer}, without a
-   * session. Passes none if no majority replies within {@code majorityTimeout}, and throws if the
-   * read then exceeds {@code readTimeout}.
+   * session. Returns false if no majority replies within {@code majorityTimeout}: the entries are
+   * then those of the remaining nodes, and may be incomplete. Throws if the read exceeds {@code
+   * readTimeout}.
    */
-  public static void readStreams(
+  public static boolean readStreams(
       AttemptPlan plan,
       Dialer dialer,
       Predicate<String> nameFilter,
@@ -91,9 +92,12 @@ public final class LedgerSession implements AutoCloseable {
       StreamSnapshot snapshot =
           new StreamSnapshot(network.getMembership(), network, nameFilter, consumer);
       network.start(snapshot);
-      if (awaitWithin(snapshot.awaitMajority(), majorityTimeout)) {
-        snapshot.awaitCompletion().orTimeout(readTimeout.toMillis(), TimeUnit.MILLISECONDS).join();
+      boolean complete = awaitWithin(snapshot.awaitMajority(), majorityTimeout);
+      if (!complete) {
+        snapshot.acceptMinority();
       }
+      snapshot.awaitCompletion().orTimeout(readTimeout.toMillis(), TimeUnit.MILLISECONDS).join();
+      return complete;
     } finally {
       EventLoops.shutDownGroup(group);
     }

@@ -123,17 +123,21 @@ final class LedgerCluster implements AutoCloseable {
         plan, createDialer("agent"), List.of(excludedNodes), timeout);
   }
 
-  /** Returns the indexes that the entries of {@code stream} start with, without a session. */
-  List<Long> readSnapshot(String stream, Duration majorityTimeout) {
+  /** {@code indexes} are those that the entries start with. */
+  record Snapshot(List<Long> indexes, boolean complete) {}
+
+  /** Reads {@code stream} without a session. */
+  Snapshot readSnapshot(String stream, Duration majorityTimeout) {
     List<Long> indexes = new ArrayList<>();
-    LedgerSession.readStreams(
-        plan,
-        createDialer("agent"),
-        stream::equals,
-        (name, entry) -> indexes.add(ByteBuffer.wrap(entry).getLong()),
-        majorityTimeout,
-        TIMEOUT);
-    return indexes;
+    boolean complete =
+        LedgerSession.readStreams(
+            plan,
+            createDialer("agent"),
+            stream::equals,
+            (name, entry) -> indexes.add(ByteBuffer.wrap(entry).getLong()),
+            majorityTimeout,
+            TIMEOUT);
+    return new Snapshot(indexes, complete);
   }
 
   /** Opens a session that supersedes all earlier ones. */

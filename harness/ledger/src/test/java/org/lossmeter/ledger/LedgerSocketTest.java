@@ -208,12 +208,25 @@ class LedgerSocketTest {
     cluster.startNodes(3);
 
     assertThat(cluster.readSnapshot("stream", LedgerCluster.TIMEOUT))
-        .isEqualTo(LongStream.range(0, 1_000).boxed().toList());
+        .isEqualTo(new LedgerCluster.Snapshot(LongStream.range(0, 1_000).boxed().toList(), true));
 
     awaitResult(stream.appendEntries(1, 64));
     assertThat(awaitResult(session.decide("key", new byte[] {1}))).containsExactly(1);
-    cluster.stopNodes(2, 3);
-    assertThat(cluster.readSnapshot("stream", Duration.ofSeconds(1))).isEmpty();
+  }
+
+  @Test
+  void snapshotWithoutAMajorityHasTheSurvivorsEntriesAndIsIncomplete() throws IOException {
+    startCluster(3, 1, 2);
+    awaitResult(cluster.openSession().awaitReady());
+    awaitResult(cluster.openWriter("stream").appendEntries(10, 64));
+
+    cluster.stopNodes(2);
+    assertThat(cluster.readSnapshot("stream", Duration.ofSeconds(5)))
+        .isEqualTo(new LedgerCluster.Snapshot(LongStream.range(0, 10).boxed().toList(), false));
+
+    cluster.stopNodes(1);
+    assertThat(cluster.readSnapshot("stream", Duration.ofSeconds(1)))
+        .isEqualTo(new LedgerCluster.Snapshot(List.of(), false));
   }
 
   @Test

@@ -1,8 +1,10 @@
 package org.lossmeter.agent.attempt;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.lossmeter.common.Durations;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.ledger.LedgerSession;
@@ -19,18 +21,23 @@ final class LedgerRetractions {
   private LedgerRetractions() {}
 
   /** See {@link org.lossmeter.control.AgentApi#readRetractions}. */
-  static List<Event> readEvents(Dialer dialer, Duration majorityTimeout) {
+  static List<Event> readEvents(Dialer dialer, Duration majorityTimeout) throws IOException {
     AttemptPlan plan = dialer.getPlan();
     StreamReplay replay = new StreamReplay();
-    LedgerSession.readStreams(
-        plan,
-        dialer,
-        stream ->
-            plan.getProcesses(Role.WORKER).stream()
-                .anyMatch(worker -> stream.startsWith(worker.name() + ".")),
-        replay::acceptEntry,
-        majorityTimeout,
-        READ_TIMEOUT);
+    boolean complete =
+        LedgerSession.readStreams(
+            plan,
+            dialer,
+            stream ->
+                plan.getProcesses(Role.WORKER).stream()
+                    .anyMatch(worker -> stream.startsWith(worker.name() + ".")),
+            replay::acceptEntry,
+            majorityTimeout,
+            READ_TIMEOUT);
+    if (!complete && replay.listRetractingStreams().isEmpty()) {
+      throw new IOException(
+          "no majority of the ledger's nodes replied within " + Durations.format(majorityTimeout));
+    }
     String message =
         "the application %s acknowledged a write that it had reported as unanswered or rejected"
             .formatted(plan.settings().load().application());

@@ -32,7 +32,7 @@ import org.lossmeter.settings.TrialSettings;
  * Blocking operations on the agents of one attempt. Each runs on all its agents at once. A machine
  * that fails to start, stop, read or delete an attempt gets no trial for a while.
  */
-public final class AttemptAgents {
+public final class AttemptAgents implements EvidenceSource {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LEDGER_READ_TIMEOUT = Duration.ofSeconds(45);
@@ -153,29 +153,33 @@ public final class AttemptAgents {
   }
 
   /** Also keeps the agents from stopping the attempt for lack of contact. */
-  Replies<AttemptStatus> pollStatuses() {
+  @Override
+  public Replies<AttemptStatus> pollStatuses() {
     return callApi(agents, STATUS_TIMEOUT, api -> api.getAttempt(attemptId));
   }
 
   /** The replacement of an agent's only process has already shown its loss. */
-  boolean isLost(Endpoint agent) {
+  @Override
+  public boolean isLost(Endpoint agent) {
     return retiredAgents.contains(agent) || fleet.isLost(agent);
   }
 
-  boolean hasAttempt(Endpoint agent) throws FailedCallException {
+  @Override
+  public boolean hasAttempt(Endpoint agent) throws FailedCallException {
     return callApi(List.of(agent), OPERATION_TIMEOUT, AgentApi::listAttempts)
         .requireValue(agent, "Listing the attempts")
         .stream()
         .anyMatch(listing -> listing.attemptId().equals(attemptId));
   }
 
-  List<SegmentId> listSegments(Endpoint agent) throws FailedCallException {
+  @Override
+  public List<SegmentId> listSegments(Endpoint agent) throws FailedCallException {
     return callApi(List.of(agent), STATUS_TIMEOUT, api -> api.listSegments(attemptId))
         .requireValue(agent, "Listing the segments");
   }
 
-  /** Downloads a segment to {@code file}. */
-  void fetchSegment(Endpoint source, SegmentId id, Path file, Duration timeout)
+  @Override
+  public void fetchSegment(Endpoint source, SegmentId id, Path file, Duration timeout)
       throws FailedCallException {
     fleet
         .callAgents(
@@ -207,10 +211,9 @@ public final class AttemptAgents {
         .containsValue(true);
   }
 
-  /** Returns the result of {@link AgentApi#readRetractions} on {@code agent}. */
-  List<Event> readRetractions(Endpoint agent) throws FailedCallException {
-    return callApi(List.of(agent), LEDGER_READ_TIMEOUT, api -> api.readRetractions(attemptId))
-        .requireValue(agent, "Reading the application's late acks from the ledger");
+  @Override
+  public Replies<List<Event>> readRetractions(List<Endpoint> recipients) {
+    return callApi(recipients, LEDGER_READ_TIMEOUT, api -> api.readRetractions(attemptId));
   }
 
   Replies<Void> requestStop(Endpoint controllerAgent) {
@@ -229,7 +232,8 @@ public final class AttemptAgents {
     return callApi(agents, OPERATION_TIMEOUT, api -> api.getDiskUsage(attemptId)).values();
   }
 
-  Replies<List<Event>> readEvents() {
+  @Override
+  public Replies<List<Event>> readEvents() {
     return runOperation(agents, api -> new EventTransfer(api, attemptId).readEvents());
   }
 

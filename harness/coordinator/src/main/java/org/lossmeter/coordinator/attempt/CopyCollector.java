@@ -19,13 +19,16 @@ import org.lossmeter.coordinator.fleet.Replies;
  * accounts for every call that fails. Used once, on one thread.
  */
 final class CopyCollector {
-  private final AttemptAgents agents;
+  private static final String RETRACTION_READ =
+      "Reading the application's late acks from the ledger";
+
+  private final EvidenceSource agents;
   private final SegmentCopier segments;
   private final List<Event> events = new ArrayList<>();
   private final Map<Endpoint, String> failures = new HashMap<>();
   private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
 
-  CopyCollector(AttemptAgents agents, SegmentCopier segments) {
+  CopyCollector(EvidenceSource agents, SegmentCopier segments) {
     this.agents = agents;
     this.segments = segments;
   }
@@ -43,25 +46,31 @@ final class CopyCollector {
 
   /**
    * Adds the late acks of an application whose events were lost with their machine. The ledger
-   * serves them only until the attempt is stopped. Returns the last failure, unless an agent
-   * replied.
+   * serves them only until the attempt is stopped. Returns a failure, unless an agent completed the
+   * read.
    */
   Optional<FailedCallException> collectRetractions() {
-    FailedCallException failure = null;
-    for (Map.Entry<Endpoint, AttemptStatus> entry : agents.pollStatuses().values().entrySet()) {
-      if (entry.getValue().active()) {
-        try {
-          events.addAll(
-              events.stream().anyMatch(LateFindings::isRetraction)
-                  ? List.of()
-                  : agents.readRetractions(entry.getKey()));
-          return Optional.empty();
-        } catch (FailedCallException e) {
-          failure = e;
-        }
-      }
+    List<Endpoint> activeAgents =
+        agents.pollStatuses().values().entrySet().stream()
+            .filter(entry -> entry.getValue().active())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (events.stream().anyMatch(LateFindings::isRetraction)) {
+      return Optional.empty();
     }
-    return Optional.ofNullable(failure);
+    if (activeAgents.isEmpty()) {
+      return Optional.of(
+          new FailedCallException(RETRACTION_READ + " failed: no agent runs the attempt"));
+    }
+    // One read usually suffices. An agent that a partition separates from the ledger fails.
+    Replies<List<Event>> replies = agents.readRetractions(activeAgents.subList(0, 1));
+    if (replies.values().isEmpty()) {
+      replies.addAll(agents.readRetractions(activeAgents.subList(1, activeAgents.size())));
+    }
+    replies.values().values().stream().flatMap(List::stream).distinct().forEach(events::add);
+    return replies.values().isEmpty()
+        ? Optional.of(new FailedCallException(replies.describeFailures(RETRACTION_READ)))
+        : Optional.empty();
   }
 
   /** Copies the missing segments, and returns {@code earlier} with what the agents did now. */

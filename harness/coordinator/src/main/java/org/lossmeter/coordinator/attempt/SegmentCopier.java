@@ -55,7 +55,7 @@ final class SegmentCopier {
   private final Semaphore backlogPermits;
   private final Executor executor;
   private final Path directory;
-  private final AttemptAgents agents;
+  private final EvidenceSource agents;
   private final RunningFindings checker = new RunningFindings();
   private final Map<Endpoint, Integer> copiedCounts = new HashMap<>();
   private @Nullable SegmentStore store;
@@ -81,12 +81,12 @@ final class SegmentCopier {
     }
   }
 
-  SegmentCopier(Path attemptDirectory, AttemptAgents agents) {
+  SegmentCopier(Path attemptDirectory, EvidenceSource agents) {
     this(attemptDirectory, agents, BACKLOG_PERMITS, BlockingTasks.EXECUTOR);
   }
 
   SegmentCopier(
-      Path attemptDirectory, AttemptAgents agents, Semaphore backlogPermits, Executor executor) {
+      Path attemptDirectory, EvidenceSource agents, Semaphore backlogPermits, Executor executor) {
     this.executor = executor;
     this.backlogPermits = backlogPermits;
     this.directory = attemptDirectory;

@@ -1,5 +1,6 @@
 package org.lossmeter.ledger.client;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,11 @@ public final class StreamSnapshot implements Participant {
   private final Network network;
   private final Quorum<Status> statuses;
   private final StreamReader reader;
-  private final CompletableFuture<List<Status>> majority = new CompletableFuture<>();
+  private final CompletableFuture<Void> majority = new CompletableFuture<>();
+  private final CompletableFuture<List<Status>> sources = new CompletableFuture<>();
+  private final Map<Integer, Status> latestStatuses = new HashMap<>();
   private final CompletableFuture<Void> completion;
+  private volatile boolean minorityAccepted;
 
   /**
    * {@code consumer} gets the name and each entry of the streams that {@code nameFilter} accepts.
@@ -41,12 +45,20 @@ public final class StreamSnapshot implements Participant {
     statuses = new Quorum<>(membership.nodeCount());
     reader = new StreamReader(membership, network);
     completion =
-        majority.thenCompose(replies -> readStreams(measureStreams(replies, nameFilter), consumer));
+        sources.thenCompose(replies -> readStreams(measureStreams(replies, nameFilter), consumer));
   }
 
   /** Completes once a majority of the nodes has replied. */
   public CompletableFuture<?> awaitMajority() {
     return majority;
+  }
+
+  /**
+   * Starts the read at the next tick, from the nodes that have replied. It can then lack committed
+   * entries. Any thread may call it.
+   */
+  public void acceptMinority() {
+    minorityAccepted = true;
   }
 
   public CompletableFuture<Void> awaitCompletion() {
@@ -62,6 +74,9 @@ public final class StreamSnapshot implements Participant {
   public void handleTick(long nowNanos) {
     network.broadcast(MajorityProbe.REQUEST);
     reader.handleTick();
+    if (minorityAccepted) {
+      sources.complete(latestStatuses.values().stream().filter(Status::isInService).toList());
+    }
   }
 
   @Override
@@ -76,9 +91,11 @@ public final class StreamSnapshot implements Participant {
     } else if (reply instanceof Status status) {
       reader.handleStatus(nodeIndex, status);
       statuses.putReply(nodeIndex, status);
+      latestStatuses.put(nodeIndex, status);
       List<Status> replies = statuses.findMajority(status.epoch(), Status::isInService);
       if (!replies.isEmpty()) {
-        majority.complete(replies);
+        sources.complete(replies);
+        majority.complete(null);
       }
     }
   }

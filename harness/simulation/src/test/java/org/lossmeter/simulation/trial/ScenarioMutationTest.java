@@ -17,6 +17,7 @@ import org.lossmeter.simulation.kernel.SourceMutant;
 @Tag("extended")
 class ScenarioMutationTest {
   private static final String RULES = "checker/rules";
+  private static final String COORDINATOR = "harness/coordinator";
   private static final String CONTROLLER = "harness/controller";
 
   private static final SourceMutant NO_REPETITION =
@@ -229,7 +230,12 @@ class ScenarioMutationTest {
             TwinScenarioTest.class,
             "restartAfterTheDecisionOfALosingRoundKeepsItsLoss",
             "RECORDED_FINDING_OUTLASTS_FAILURE",
-            new SourceMutant(CONTROLLER, "controller.LoadPhase", "observing ?", "false ?")),
+            new SourceMutant(CONTROLLER, "controller.LoadPhase", "observing ?", "false ?"),
+            new SourceMutant(
+                CONTROLLER,
+                "controller.log.ControllerLog",
+                "proposeValue(key, proposal, store)",
+                "proposeValue(key, proposal, DecisionProposal.Store.NONE)")),
         describeDefect(
             TwinScenarioTest.class,
             "restartAfterAFailedRestoreKeepsItsRoundUnresolved",
@@ -248,6 +254,39 @@ class ScenarioMutationTest {
                 "rules.campaign.SampleRules",
                 "boolean lacksOnlyVerification() {",
                 "boolean lacksOnlyVerification() { if (hasOnlyReasons(Reason.NO_PRIMARY, Reason.ROUND_READ_FAILED)) return true;")),
+        describeDefect(
+            TwinScenarioTest.class,
+            "failedCollectionAfterARestartOnlyDelaysTheLoss",
+            "COMPLETE_COLLECTION_HAS_EVERY_FINDING",
+            new SourceMutant(
+                COORDINATOR, "coordinator.attempt.SegmentCopier", "failures.put(agent, e);", "")),
+        describeDefect(
+            TwinScenarioTest.class,
+            "failedCollectionAfterARestartOnlyDelaysTheLoss",
+            "COMPLETE_COLLECTION_HAS_EVERY_FINDING",
+            new SourceMutant(
+                COORDINATOR,
+                "coordinator.attempt.CollectionState",
+                " && hasSufficientCopies(info);",
+                ";")),
+        describeDefect(
+            TwinScenarioTest.class,
+            "failedCollectionAfterARestartOnlyDelaysTheLoss",
+            "FAILED_COLLECTION_COSTS_ONLY_TIME",
+            new SourceMutant(
+                COORDINATOR,
+                "coordinator.attempt.CopyCollector",
+                "failures.values().stream().sorted().toList()",
+                "earlier.failures().isEmpty() ? List.copyOf(failures.values()) : earlier.failures()")),
+        describeDefect(
+            TwinScenarioTest.class,
+            "failedCollectionAfterARestartOnlyDelaysTheLoss",
+            "Provider not found",
+            new SourceMutant(
+                "checker/recording",
+                "recording.RecordingArchive",
+                "catch (ProviderNotFoundException e) {",
+                "catch (ProviderNotFoundException e) { if (true) throw e;")),
         describeDefect(
             MachineScenarioTest.class,
             "slowAgentOfTheControllerOnlyDelaysAFault",

@@ -18,6 +18,7 @@ import org.lossmeter.control.Phase;
 import org.lossmeter.coordinator.attempt.AttemptInfo;
 import org.lossmeter.coordinator.attempt.AttemptPoll;
 import org.lossmeter.coordinator.attempt.AttemptSupervisor;
+import org.lossmeter.coordinator.attempt.CollectionSimulation;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.rules.history.SegmentList;
@@ -37,6 +38,7 @@ final class SimulatedCoordinator {
   private final SegmentList segments = new SegmentList();
   private AttemptProgress progress;
   private Recording recording;
+  private CollectionSimulation collection;
 
   SimulatedCoordinator(TrialEnvironment environment, Consumer<AttemptPlan> controllerMover) {
     this.environment = environment;
@@ -47,6 +49,11 @@ final class SimulatedCoordinator {
   /** Returns null until the attempt has ended. */
   Recording getRecording() {
     return recording;
+  }
+
+  /** Returns null unless the attempt has ended without a committed recording. */
+  CollectionSimulation getCollection() {
+    return collection;
   }
 
   void followAttempt() {
@@ -117,7 +124,7 @@ final class SimulatedCoordinator {
         .orElseGet(
             () ->
                 createInvalidRecording(
-                    isBeforeFault(poll) ? invalidity.markBeforeFault() : invalidity));
+                    poll, isBeforeFault(poll) ? invalidity.markBeforeFault() : invalidity));
   }
 
   private boolean isBeforeFault(AttemptPoll poll) {
@@ -130,7 +137,13 @@ final class SimulatedCoordinator {
                 plan.controllerGeneration() > 0 ? plan.getAgents() : List.of(getControllerAgent()));
   }
 
-  private Recording createInvalidRecording(Invalidity invalidity) {
+  private Recording createInvalidRecording(AttemptPoll poll, Invalidity invalidity) {
+    Map<Endpoint, SegmentList> segmentsByAgent = new LinkedHashMap<>();
+    for (Endpoint agent : poll.statuses().keySet()) {
+      segmentsByAgent.put(agent, new SegmentList());
+      segmentsByAgent.get(agent).addAll(environment.machines().get(agent).getAgent().segments);
+    }
+    collection = new CollectionSimulation(supervisor.getPlan(), segmentsByAgent);
     return UncommittedHistory.createRecording(
         AttemptInfo.of(environment.plan()).createInvalidRecord(invalidity), List.of(), segments);
   }

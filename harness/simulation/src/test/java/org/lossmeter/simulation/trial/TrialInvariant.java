@@ -71,6 +71,12 @@ enum TrialInvariant {
    */
   KEPT_ROUND_AGREES_WITH_RESULT,
 
+  /** A collection that reports no missing evidence has the findings of every reachable agent. */
+  COMPLETE_COLLECTION_HAS_EVERY_FINDING,
+
+  /** After the end of its failure, a collection has the outcome of one without a failure. */
+  FAILED_COLLECTION_COSTS_ONLY_TIME,
+
   /** Continuations repeat no conclusive round, and are pooled under their trial's settings. */
   PLANNED_ROUND_COUNTS_ONCE,
 

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.lossmeter.adapter.NodeStatus;
 import org.lossmeter.common.Event;
+import org.lossmeter.coordinator.attempt.CollectionSimulation;
 import org.lossmeter.recording.Recording;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.result.TrialResult;
@@ -36,6 +37,7 @@ final class TrialSimulation {
    * What an attempt that satisfied every invariant produced.
    *
    * @param nonExemptLossRounds see {@link FailureHistory#countNonExemptRounds}
+   * @param collection null if the attempt committed a recording
    */
   record Summary(
       Recording recording,
@@ -46,7 +48,8 @@ final class TrialSimulation {
       long eventCount,
       Scenario scenario,
       SegmentList segments,
-      RecordedState recordedState) {
+      RecordedState recordedState,
+      CollectionSimulation collection) {
     List<Verdict> roundVerdicts() {
       return SampleChecker.listVerdicts(result);
     }
@@ -62,6 +65,7 @@ final class TrialSimulation {
   private final TrialEnvironment environment;
   private final SimulatedDeployment deployment;
   private TrialResult result;
+  private CollectionSimulation collection;
   private List<Event> events = List.of();
 
   private TrialSimulation(
@@ -112,6 +116,7 @@ final class TrialSimulation {
     coordinator.followAttempt();
     runUntil(() -> coordinator.getRecording() != null);
     environment.failures().recordAttemptEnd();
+    collection = coordinator.getCollection();
     Recording recording = mutation.alterRecording(coordinator.getRecording());
     events = recording.events();
     result = Reconciler.reconcile(recording);
@@ -152,7 +157,8 @@ final class TrialSimulation {
         simulator.getEventCount(),
         scenario,
         collectSegments(),
-        failures.getRecordedState());
+        failures.getRecordedState(),
+        collection);
   }
 
   private SegmentList collectSegments() {

@@ -15,7 +15,8 @@ import org.lossmeter.rules.history.SegmentList;
 
 /**
  * Runs one seed with and without a failure of the harness. The two runs are equal until that
- * failure, which may only remove evidence of safety.
+ * failure, which may only remove evidence of safety. If it ends the attempt, {@link
+ * CollectionChecker} adds a failure of the collection.
  */
 final class TwinRuns {
   static final List<MachineFailure.Kind> KINDS =
@@ -135,14 +136,21 @@ final class TwinRuns {
     Findings expected = Findings.of(reference.result());
     TrialSimulation.Summary twin =
         TrialSimulation.runSeed(
-            seed, scenario::drawScenario, TrialMutation.NONE, run -> checkTwin(reference, run));
+            seed,
+            scenario::drawScenario,
+            TrialMutation.NONE,
+            run -> checkTwin(seed, reference, run));
     return new Summary(
         subject,
         expected,
         twin.recordedState() == null ? null : findRecorded(reference, twin.recordedState()));
   }
 
-  private static void checkTwin(TrialSimulation.Summary reference, TrialSimulation.Summary twin) {
+  private static void checkTwin(
+      long seed, TrialSimulation.Summary reference, TrialSimulation.Summary twin) {
+    if (twin.collection() != null) {
+      CollectionChecker.checkCollection(seed, twin.collection(), twin.recording().trial());
+    }
     if (twin.recordedState() == null) {
       return;
     }

@@ -31,6 +31,14 @@ class TwinScenarioTest {
         .anyMatch(pair -> pair.recorded().unresolvedCount() > 0);
   }
 
+  /** The 12 seeds have each failure of the collection twice. */
+  @Test
+  void failedCollectionAfterARestartOnlyDelaysTheLoss() {
+    assertThat(runTwins(Subject.LOSS, RESTARTED, 2, Stage.MARKER, 0, 0, 2_000))
+        .hasSize(RUN_COUNT)
+        .anyMatch(pair -> pair.recorded().lossCount() > 0);
+  }
+
   @Test
   void partitionBetweenTwoRoundsLeavesNoUnresolvedRound() {
     assertThat(runTwins(Subject.NOTHING, PARTITIONED, 2, Stage.MARKER, 0, 100, 50_000))
