@@ -61,6 +61,7 @@ public final class Attempt {
   /** Null unless this agent runs the attempt's controller on an attached cluster. */
   private @Nullable ClusterLock clusterLock;
 
+  private volatile boolean usingCluster;
   private volatile boolean cleanupPending;
   private volatile State state = new State(List.of(), null, false);
   private volatile @Nullable Deployment deployment;
@@ -111,6 +112,7 @@ public final class Attempt {
     AttemptPlan current = state.plan();
     if (current == null) {
       clusterLock = createClusterLock(plan);
+      usingCluster = clusterLock != null;
       if (clusterLock != null && !clusterLock.tryAcquire()) {
         throw new IOException(
             "another attempt on this machine is using cluster "
@@ -165,6 +167,7 @@ public final class Attempt {
       deployment =
           new Deployment(plan, state.addresses(), network, files, context, changes::recordChange);
       clusterLock = createClusterLock(plan);
+      usingCluster = clusterLock != null;
       if (isResumable() && abort == null) {
         resumed = true;
         agentUsage.setActive(true);
@@ -232,6 +235,7 @@ public final class Attempt {
         DurableFiles.syncParent(resolveMarker(RUNNING_MARKER));
       }
     } finally {
+      usingCluster = cleanupPending;
       if (clusterLock != null) {
         clusterLock.release();
       }
@@ -243,6 +247,12 @@ public final class Attempt {
     return cleanupPending;
   }
 
+  /** Returns whether this agent may yet run a hook on the cluster. It waits for no running hook. */
+  public boolean isUsingCluster(String clusterName) {
+    AttemptPlan plan = state.plan();
+    return usingCluster && plan != null && clusterName.equals(plan.settings().database().cluster());
+  }
+
   synchronized void retryCleanup() throws IOException {
     if (cleanupPending) {
       stopAttempt(/* keepData= */ false);
@@ -251,6 +261,7 @@ public final class Attempt {
 
   /** Leaves a pending clean-up to the next agent. */
   public void cancelCleanupRetry() {
+    usingCluster = false;
     cleanupPending = false;
   }
 

@@ -59,6 +59,11 @@ public final class RunMarker {
     return !ended;
   }
 
+  /** Hands the marker to a new run, which must yield to another machine's marker again. */
+  public void revokeAdmission() {
+    admitted = false;
+  }
+
   /**
    * Returns whether the next attempt must not start. Only a run that has had none yields to another
    * marker, or two that once missed each other would both wait.

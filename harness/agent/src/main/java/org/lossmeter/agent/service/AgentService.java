@@ -70,13 +70,14 @@ public final class AgentService implements AgentApi {
   private final Path generationFile;
   private final CampaignManifestStore campaignManifests;
   private final ClaimTracker claims = new ClaimTracker();
-  private final RunMarkers runMarkers = new RunMarkers(claims);
+  private final RunMarkers runMarkers;
   private final ClusterAssignmentStore clusterAssignments;
   private volatile long highestGeneration;
 
   public AgentService(AgentOptions options, AttemptRegistry attempts) throws IOException {
     this.options = options;
     this.attempts = attempts;
+    runMarkers = new RunMarkers(claims, attempts);
     campaignManifests = new CampaignManifestStore(options.dataDirectory());
     clusterAssignments = new ClusterAssignmentStore(options.dataDirectory());
     generationFile = options.dataDirectory().resolve("generation.json");
