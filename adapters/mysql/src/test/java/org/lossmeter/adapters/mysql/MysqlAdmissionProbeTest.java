@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -26,7 +27,12 @@ import org.lossmeter.adapters.testkit.AdmissionProbeCheck;
 import org.lossmeter.adapters.testkit.ProbeSession;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.common.KnownIssue;
+import org.lossmeter.network.Dialer;
+import org.lossmeter.network.LinkTable;
 import org.lossmeter.recording.history.ProbeReply;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.ProcessPlan;
 
 @Tag("extended")
 class MysqlAdmissionProbeTest {
@@ -86,6 +92,34 @@ class MysqlAdmissionProbeTest {
         .atMost(TIMEOUT)
         .ignoreException(IOException.class)
         .until(() -> !cluster.getAdmin().getStatus(NODE_1).processIdentity().isEmpty());
+
+    try (ProbeSession session = new ProbeSession(createContextWithoutExtraPort(), NODE_1)) {
+      ProbeReply reply =
+          session.sendProbe().completeOnTimeout(ProbeReply.SILENT, 2, TimeUnit.SECONDS).join();
+      KnownIssue.expectFailure(
+          "thread-pool-without-extra-port",
+          "the ordinary port",
+          () -> assertThat(reply).as("the ordinary port").isEqualTo(ProbeReply.ADMITTED));
+    }
+  }
+
+  /** An existing cluster's nodes, and a router, have only the ordinary port. */
+  private AdapterContext createContextWithoutExtraPort() {
+    AdapterContext context = cluster.getContext();
+    List<ProcessPlan> processes =
+        context.plan().processes().stream()
+            .map(
+                process ->
+                    new ProcessPlan(
+                        process.name(),
+                        process.role(),
+                        process.number(),
+                        process.agent(),
+                        process.address()))
+            .toList();
+    AttemptPlan plan = context.plan().withProcesses(processes);
+    return new AdapterContext(
+        plan, new Dialer(plan, "controller", new LinkTable()), context.localConfiguration());
   }
 
   private void changeLoadUser(String sql) throws IOException {
