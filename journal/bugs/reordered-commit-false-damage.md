@@ -8,8 +8,8 @@
 
 **Fix.** A gap in the current round's rows counts only on the faulted primary, which acknowledged them, or on a node that has a probe from after the marker. A gap in earlier rounds counts as before.
 
-**Limit.** Two cases still look like damage, each only if a log ends between two reordered commits: that of a faulted primary which lost an acknowledged write but no required probe, and that of a replica which stopped between two workers' markers.
+**Limit.** Two cases still looked like damage, until [this rule was replaced](application-commit-order.md).
 
 **Cost.** A gap in the current round is not reported on a replica that stopped before the marker.
 
-**Test.** `SharedHistoryTest.replicaThatStoppedBetweenReorderedCommitsIsNotDamaged`.
+**Test.** `SharedHistoryTest.logThatEndsBetweenReorderedCommitsIsNotDamaged`.

@@ -42,8 +42,8 @@ public record DamageCheck(
   private void runCheck(boolean includeProbes) {
     IdentitySet missing =
         includeProbes
-            ? expected.required()
-            : createSlots().selectApplicationWrites(expected.required());
+            ? expected.listCheckedRows()
+            : createSlots().selectApplicationWrites(expected.listCheckedRows());
     try {
       if (!includeProbes && !missing.isEmpty()) {
         missing = missing.subtract(readApplicationRows());
@@ -91,10 +91,7 @@ public record DamageCheck(
 
   private IdentitySet findMissingRows(IdentitySet stored) {
     return expected.findMissingRows(
-        node,
-        stored,
-        createSlots(),
-        /* ordered= */ context.plan().settings().load().retries() == 0);
+        stored, createSlots(), /* ordered= */ context.plan().settings().load().retries() == 0);
   }
 
   /** Takes the earlier rounds' probes as present if the node has as many as the primary. */

@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -22,34 +23,75 @@ import org.lossmeter.recording.RowScan;
  * @param witnesses probes that follow all of {@code required} in any log that has them
  * @param abandoned the round's writes that the settled primary lacks
  * @param recent the writes of the round
- * @param probesAfterFault the round's probes that were sent after the fault's marker
- * @param faultedNode the primary at that marker, or the empty string
+ * @param commitOrders what else is known of the application's rows, which commit in any order
+ * @param wholeRound holds only for a node with the same probes of the round as the settled primary,
+ *     and no abandoned write
  */
 public record ExpectedRows(
     IdentitySet required,
     IdentitySet witnesses,
     IdentitySet abandoned,
     IdentitySet recent,
-    IdentitySet probesAfterFault,
-    String faultedNode) {
+    List<CommitOrder> commitOrders,
+    CommitOrder wholeRound) {
+  /**
+   * A log that has any of {@code laterProbes} has all of {@code rows}.
+   *
+   * @param laterUnlessRetried further such probes, provided that no probe is sent twice
+   */
+  public record CommitOrder(
+      IdentitySet rows, IdentitySet laterProbes, IdentitySet laterUnlessRetried) {
+    public CommitOrder(IdentitySet rows, IdentitySet laterProbes) {
+      this(rows, laterProbes, new IdentitySet());
+    }
+
+    IdentitySet findMissingRows(IdentitySet stored, boolean ordered) {
+      IdentitySet later = ordered ? laterProbes.union(laterUnlessRetried) : laterProbes;
+      return later.intersect(stored).isEmpty() ? new IdentitySet() : rows.subtract(stored);
+    }
+  }
+
+  public ExpectedRows(
+      IdentitySet required, IdentitySet witnesses, IdentitySet abandoned, IdentitySet recent) {
+    this(
+        required,
+        witnesses,
+        abandoned,
+        recent,
+        List.of(),
+        new CommitOrder(new IdentitySet(), new IdentitySet()));
+  }
+
   public static ExpectedRows createEmpty() {
     return new ExpectedRows(
-        new IdentitySet(),
-        new IdentitySet(),
-        new IdentitySet(),
-        new IdentitySet(),
-        new IdentitySet(),
-        "");
+        new IdentitySet(), new IdentitySet(), new IdentitySet(), new IdentitySet());
+  }
+
+  /** Returns every row that {@link #findMissingRows} can return. */
+  public IdentitySet listCheckedRows() {
+    return commitOrders.stream()
+        .map(CommitOrder::rows)
+        .reduce(required.union(wholeRound.rows()), IdentitySet::union);
   }
 
   /**
-   * Returns the required rows that {@code node}, which has {@code stored}, lacks although it is
-   * past them.
+   * Returns the rows that a node with {@code stored} lacks although it is past them.
    *
    * @param ordered whether each client's acknowledged probes were committed in sequence
    */
-  public IdentitySet findMissingRows(
-      String node, IdentitySet stored, ClientSlots slots, boolean ordered) {
+  public IdentitySet findMissingRows(IdentitySet stored, ClientSlots slots, boolean ordered) {
+    IdentitySet missing = findMissingRequiredRows(stored, slots, ordered);
+    for (CommitOrder order : commitOrders) {
+      missing = missing.union(order.findMissingRows(stored, ordered));
+    }
+    boolean followsPrimary =
+        abandoned.intersect(stored).isEmpty()
+            && slots.selectProbeWrites(recent).subtract(abandoned).subtract(stored).isEmpty();
+    return followsPrimary ? missing.union(wholeRound.findMissingRows(stored, ordered)) : missing;
+  }
+
+  private IdentitySet findMissingRequiredRows(
+      IdentitySet stored, ClientSlots slots, boolean ordered) {
     IdentitySet absent = required.subtract(stored);
     IdentitySet absentProbes = slots.selectProbeWrites(absent);
     // A node that lost the end of its log, and then took writes, also lacks required probes.
@@ -65,19 +107,21 @@ public record ExpectedRows(
         passed.add(clientId, 1, present.getRanges(clientId).getMaximum());
       }
     }
-    IdentitySet gaps = absent.intersect(passed);
-    // A replica can stop after the last required probe, between two reordered commits.
-    boolean pastMarker = node.equals(faultedNode) || !probesAfterFault.intersect(stored).isEmpty();
-    return pastMarker ? gaps : gaps.subtract(slots.selectApplicationWrites(recent));
+    // A log can end after its last probe, between two reordered commits of this round.
+    return absent.intersect(passed).subtract(slots.selectApplicationWrites(recent));
   }
 
   public byte[] encodeRows() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream output = new DataOutputStream(new GZIPOutputStream(bytes))) {
-      for (IdentitySet rows : List.of(required, witnesses, abandoned, recent, probesAfterFault)) {
+      for (IdentitySet rows : List.of(required, witnesses, abandoned, recent)) {
         RowScan.of(rows).writeTo(output);
       }
-      output.writeUTF(faultedNode);
+      output.writeInt(commitOrders.size());
+      for (CommitOrder order : commitOrders) {
+        writeOrder(order, output);
+      }
+      writeOrder(wholeRound, output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -94,8 +138,29 @@ public record ExpectedRows(
           RowScan.readFrom(input).valid(),
           RowScan.readFrom(input).valid(),
           RowScan.readFrom(input).valid(),
-          RowScan.readFrom(input).valid(),
-          input.readUTF());
+          readOrders(input),
+          readOrder(input));
     }
+  }
+
+  private static void writeOrder(CommitOrder order, DataOutputStream output) throws IOException {
+    RowScan.of(order.rows()).writeTo(output);
+    RowScan.of(order.laterProbes()).writeTo(output);
+    RowScan.of(order.laterUnlessRetried()).writeTo(output);
+  }
+
+  private static List<CommitOrder> readOrders(DataInputStream input) throws IOException {
+    List<CommitOrder> orders = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      orders.add(readOrder(input));
+    }
+    return orders;
+  }
+
+  private static CommitOrder readOrder(DataInputStream input) throws IOException {
+    return new CommitOrder(
+        RowScan.readFrom(input).valid(),
+        RowScan.readFrom(input).valid(),
+        RowScan.readFrom(input).valid());
   }
 }

@@ -196,6 +196,22 @@ class ClusterOwnerTest extends AgentFixture {
   }
 
   @Test
+  void runStaysVisibleWithoutItsCoordinatorUntilTheCleanupHasEnded() throws IOException {
+    Path ownMarker = directory.resolve(SHELL + FakeAdapter.MARKER_SUFFIX);
+    api.renewClaim(GENERATION, "").join();
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).isFalse();
+    assertThat(ownMarker).as("with an attempt and no claim").exists();
+
+    Files.createFile(directory.resolve(FakeAdapter.OTHER_MACHINE + FakeAdapter.MARKER_SUFFIX));
+    api.renewClaim(GENERATION, "second").join();
+    assertThat(api.hasRunningAttempt(ATTACHED_SETTINGS).join()).as("a new run").isTrue();
+
+    api.renewClaim(GENERATION, "").join();
+    api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
+    waitUntil(() -> !Files.exists(ownMarker));
+  }
+
+  @Test
   void deletionAfterTheCleanupNeedsOnePrimary() throws IOException {
     Path deletionFile = directory.resolve(FakeObserver.DELETION_FILE);
     api.stopAttempt(GENERATION, ATTEMPT_ID, false).join();
@@ -215,8 +231,7 @@ class ClusterOwnerTest extends AgentFixture {
     Files.createFile(directory.resolve(FakeObserver.PRIMARIES_FILE));
     IdentitySet required = new IdentitySet();
     required.add(1, 1, 1);
-    byte[] expected =
-        new ExpectedRows(required, required, required, required, required, SHELL).encodeRows();
+    byte[] expected = new ExpectedRows(required, required, required, required).encodeRows();
 
     api.checkReplica(ATTEMPT_ID, 1, SHELL, APPENDER, "", expected).join();
     FakeAdapter.readListener = () -> runRestoreHook(2);

@@ -59,8 +59,7 @@ class DamageCheckTest {
     required.add(APPLICATION_CLIENT_ID, 1, 5);
     IdentitySet witnesses = new IdentitySet();
     witnesses.add(1, 4, 4);
-    ExpectedRows expected =
-        new ExpectedRows(required, witnesses, new IdentitySet(), required, witnesses, "");
+    ExpectedRows expected = new ExpectedRows(required, witnesses, new IdentitySet(), required);
     List<RestoreObservation> observations = new ArrayList<>();
     AttemptPlan plan = createPlan();
     try (Dialer dialer = new Dialer(plan, "controller", new LinkTable())) {

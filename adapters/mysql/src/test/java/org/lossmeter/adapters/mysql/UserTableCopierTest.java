@@ -293,8 +293,7 @@ class UserTableCopierTest {
     required.add(5, 3, 3);
     IdentitySet abandoned = new IdentitySet();
     abandoned.add(5, 4, 4);
-    ExpectedRows expected =
-        new ExpectedRows(required, new IdentitySet(), abandoned, abandoned, new IdentitySet(), "");
+    ExpectedRows expected = new ExpectedRows(required, new IdentitySet(), abandoned, abandoned);
     assertThat(restoreAndListDamage(expected))
         .as("rows that the diverged node lost")
         .containsExactly(1L);

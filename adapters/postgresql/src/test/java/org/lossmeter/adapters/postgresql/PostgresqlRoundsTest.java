@@ -129,8 +129,7 @@ class PostgresqlRoundsTest {
     required.add(5, 1, 2);
     IdentitySet abandoned = new IdentitySet();
     abandoned.add(5, 4, 4);
-    ExpectedRows expected =
-        new ExpectedRows(required, new IdentitySet(), abandoned, abandoned, new IdentitySet(), "");
+    ExpectedRows expected = new ExpectedRows(required, new IdentitySet(), abandoned, abandoned);
 
     assertThat(cluster.restoreNode(NODE_1, NODE_2, RowReader.NO_CURSOR, expected))
         .extracting(RestoreObservation::kind, RestoreObservation::rowCount)

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
 import org.lossmeter.recording.Marker;
+import org.lossmeter.recording.observation.StepObservation;
 import org.lossmeter.rules.trial.VerifiedRows;
 
 /** Tracks the rows that the finished rounds verified, which each later read must account for. */
@@ -75,13 +77,12 @@ final class RoundChecks {
                 evidence.computeFromReads(
                     List.of(report.getLastRead()),
                     (writes, rows) -> {
+                      IdentitySet cut = evidence.findCut(writes, report.getLastRead());
                       IdentitySet recent =
-                          evidence
-                              .findCut(writes, report.getLastRead())
-                              .subtract(
-                                  previousRead
-                                      .map(read -> evidence.findCut(writes, read))
-                                      .orElseGet(IdentitySet::new));
+                          cut.subtract(
+                              previousRead
+                                  .map(read -> evidence.findCut(writes, read))
+                                  .orElseGet(IdentitySet::new));
                       IdentitySet beforeFault =
                           faultMarker
                               .flatMap(marker -> evidence.findWritesBefore(writes, marker))
@@ -91,9 +92,23 @@ final class RoundChecks {
                               verified.identities(),
                               recent,
                               beforeFault,
-                              writes.selectOutcomes(recent))
+                              writes.selectOutcomes(recent),
+                              listStepsUpToFault(report).stream()
+                                  .map(step -> writes.listMarkers(Marker.qualifyStep(number, step)))
+                                  .toList(),
+                              SharedHistory.selectProbesAfterRead(
+                                  slots, rows.get(0).state().valid(), cut))
                           .deriveExpectedRows();
                     }));
+  }
+
+  private static List<String> listStepsUpToFault(RoundReport report) {
+    List<StepObservation> steps = report.observation().steps();
+    int stepCount = report.observation().findReferenceStep().map(steps::indexOf).orElse(-1) + 1;
+    return Stream.concat(
+            Stream.of(Marker.WINDOW_STEP),
+            steps.stream().limit(stepCount).map(StepObservation::name))
+        .toList();
   }
 
   private RoundRead getSettledRead(int roundIndex) {

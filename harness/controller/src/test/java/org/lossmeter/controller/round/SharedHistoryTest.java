@@ -3,11 +3,17 @@ package org.lossmeter.controller.round;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.ExpectedRows;
 import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.ClientSlots;
 import org.lossmeter.recording.IdentitySet;
+import org.lossmeter.recording.Marker;
 import org.lossmeter.recording.Outcome;
 import org.lossmeter.recording.Outcomes;
 import org.lossmeter.recording.history.AckOrigin;
@@ -22,6 +28,7 @@ class SharedHistoryTest {
   private static final AckOrigin SECOND = new AckOrigin("database-2", "first", "2");
 
   private final Outcomes outcomes = new Outcomes();
+  private final List<List<Marker>> markersByStep = new ArrayList<>();
   private IdentitySet verified = createRows(40, 40);
 
   @Test
@@ -64,9 +71,10 @@ class SharedHistoryTest {
   }
 
   @Test
-  void gapInTheApplicationsRowsIsDamageOnlyOnANodeWithAllProbes() throws IOException {
+  void gapInTheApplicationsRowsIsDamageOnlyOnANodeWithALaterProbe() throws IOException {
     addProbes(SECOND);
     addApplicationAcks(FIRST.node(), 11, 20);
+    addMarkers(Marker.WINDOW_STEP, 15, 14);
     IdentitySet gap = createRange(2, 14, 14);
 
     assertThat(findMissingRows(createRows(15, 15).subtract(gap))).isEqualTo(new IdentitySet());
@@ -74,18 +82,91 @@ class SharedHistoryTest {
   }
 
   @Test
-  void replicaThatStoppedBetweenReorderedCommitsIsNotDamaged() throws IOException {
+  void logThatEndsBetweenReorderedCommitsIsNotDamaged() throws IOException {
     outcomes.addAcks(1, 11, 22, FIRST);
     outcomes.addAcks(1, 23, 40, SECOND);
     addApplicationAcks(FIRST.node(), 11, 20);
+    addMarkers(Marker.REFERENCE_STEP, 20, 20);
     IdentitySet earlierGap = createRange(2, 4, 4);
     IdentitySet gap = createRange(2, 19, 19);
 
-    assertThat(findMissingRows("database-3", createRows(20, 20).subtract(gap)))
+    assertThat(findMissingRows(createRows(20, 20).subtract(gap))).isEqualTo(new IdentitySet());
+    assertThat(findMissingRows(createRows(20, 20).subtract(earlierGap))).isEqualTo(earlierGap);
+    assertThat(findMissingRows(createRows(21, 20).subtract(gap))).isEqualTo(gap);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Marker.WINDOW_STEP, Marker.REFERENCE_STEP})
+  void probeOfAnotherWorkerCanPrecedeTheApplicationsMarker(String step) {
+    ClientSlots slots = new ClientSlots(2, 1);
+    IdentitySet rows = createRows(30, 30).union(createRange(3, 1, 30));
+    IntStream.rangeClosed(1, 3).forEach(clientId -> outcomes.addAcks(clientId, 1, 30, FIRST));
+    List<Marker> markers =
+        IntStream.rangeClosed(1, 3).mapToObj(id -> new Marker(id, step, 20, 22)).toList();
+    IdentitySet beforeFault = createRows(20, 20).union(createRange(3, 1, 20));
+    ExpectedRows expected =
+        new SharedHistory(
+                slots, rows, rows, beforeFault, outcomes, List.of(markers), new IdentitySet())
+            .deriveExpectedRows();
+    IdentitySet gap = createRange(3, 19, 19);
+    IdentitySet stored = beforeFault.subtract(gap);
+
+    assertThat(expected.findMissingRows(stored.union(createRows(20, 22)), slots, true))
         .isEqualTo(new IdentitySet());
-    assertThat(findMissingRows("database-3", createRows(20, 20).subtract(earlierGap)))
-        .isEqualTo(earlierGap);
-    assertThat(findMissingRows("database-3", createRows(21, 20).subtract(gap))).isEqualTo(gap);
+    assertThat(expected.findMissingRows(stored.union(createRows(20, 23)), slots, true))
+        .isEqualTo(step.equals(Marker.WINDOW_STEP) ? new IdentitySet() : gap);
+    assertThat(expected.findMissingRows(stored.union(createRows(21, 20)), slots, true))
+        .isEqualTo(gap);
+    assertThat(expected.findMissingRows(stored.union(createRows(21, 20)), slots, false))
+        .as("with retries")
+        .isEqualTo(new IdentitySet());
+  }
+
+  @Test
+  void replicaThatStoppedBeforeTheFaultMustHaveTheRowsOfItsLastMarker() throws IOException {
+    addProbes(SECOND);
+    addApplicationAcks(Outcomes.UNKNOWN_NODE, 11, 20);
+    addMarkers(Marker.WINDOW_STEP, 15, 14);
+
+    IdentitySet missing = findMissingRows(createRows(16, 8));
+
+    assertThat(missing.intersect(createRange(2, 1, 14))).isEqualTo(createRange(2, 9, 14));
+    KnownIssue.expectStatedLimit(
+        "damage-without-evidence",
+        "a row after the marker",
+        () -> assertThat(missing.contains(2, 15)).as("a row after the marker").isTrue());
+  }
+
+  @Test
+  void nodePastTheForkMustHaveWhatTheFaultedPrimaryAcknowledgedDuringTheFault() throws IOException {
+    outcomes.addAcks(1, 11, 30, FIRST);
+    outcomes.addAcks(1, 31, 40, SECOND);
+    addApplicationAcks(FIRST.node(), 11, 27);
+    verified = verified.subtract(createRange(1, 29, 30));
+
+    assertThat(findMissingRows(createRows(28, 24))).isEqualTo(new IdentitySet());
+    assertThat(findMissingRows(createRows(29, 24))).isEqualTo(createRange(2, 25, 27));
+  }
+
+  @Test
+  void nodeThatFollowedBeyondTheReadMustHaveEveryAcknowledgedRow() throws IOException {
+    addProbes(SECOND);
+    addApplicationAcks(FIRST.node(), 11, 20);
+    addApplicationAcks(SECOND.node(), 21, 39);
+    outcomes.add(2, 40, 40, Outcome.UNANSWERED, SECOND.node());
+    IdentitySet abandoned = createRange(1, 21, 21);
+
+    assertThat(findMissingRows(createRows(45, 35).subtract(abandoned)))
+        .as("at the end of the read")
+        .isEqualTo(new IdentitySet());
+    assertThat(findMissingRows(createRows(20, 20).union(createRange(1, 46, 46))))
+        .as("on a deposed primary that takes writes again")
+        .isEqualTo(new IdentitySet());
+    assertThat(findMissingRows(createRows(46, 35)))
+        .as("on a node whose abandoned writes may collide with later rows")
+        .isEqualTo(new IdentitySet());
+    assertThat(findMissingRows(createRows(46, 35).subtract(abandoned)))
+        .isEqualTo(createRange(2, 36, 39));
   }
 
   @Test
@@ -131,17 +212,30 @@ class SharedHistoryTest {
     outcomes.addAcks(2, first, last, new AckOrigin(node, "", ""));
   }
 
-  private IdentitySet findMissingRows(IdentitySet stored) throws IOException {
-    return findMissingRows(FIRST.node(), stored);
+  private void addMarkers(String step, long lastProbe, long lastAnsweredWrite) {
+    markersByStep.add(
+        List.of(
+            new Marker(1, step, lastProbe, lastProbe),
+            new Marker(2, step, lastAnsweredWrite, lastAnsweredWrite + 1)));
   }
 
-  private IdentitySet findMissingRows(String node, IdentitySet stored) throws IOException {
-    IdentitySet recent = createRows(40, 40).subtract(createRows(10, 10));
+  /** The round's read has returned 5 probes past its cut. */
+  private IdentitySet findMissingRows(IdentitySet stored) throws IOException {
+    IdentitySet cut = createRows(40, 40);
     ExpectedRows expected =
-        new SharedHistory(SLOTS, verified, recent, createRows(20, 20), outcomes)
+        new SharedHistory(
+                SLOTS,
+                verified,
+                cut.subtract(createRows(10, 10)),
+                createRows(20, 20),
+                outcomes,
+                markersByStep,
+                SharedHistory.selectProbesAfterRead(SLOTS, createRows(45, 45), cut))
             .deriveExpectedRows();
-    return ExpectedRows.decodeRows(expected.encodeRows())
-        .findMissingRows(node, stored, SLOTS, /* ordered= */ true);
+    ExpectedRows decoded = ExpectedRows.decodeRows(expected.encodeRows());
+    return decoded
+        .findMissingRows(stored, SLOTS, /* ordered= */ true)
+        .intersect(decoded.listCheckedRows());
   }
 
   private static IdentitySet createRows(long lastProbe, long lastApplicationWrite) {
