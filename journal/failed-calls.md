@@ -58,6 +58,9 @@ unsealed, the copies on the agents and their machines draining. Only a later col
 | `stopAttempt` | Ignored | Unchanged. An agent that still runs the attempt has not delivered |
 | `fetchLogs`, `getDiskUsage`, `retainData`, `deleteProbeData` | Logged, or no bytes | Unchanged. No result depends on them. Without a size, a node's data directory is not kept for inspection |
 | The listings and claims before a run starts | That agent runs nothing | Unchanged. A lost machine must not prevent a run, and a fenced coordinator's attempts stay in its manifest |
+| Reading the state directory | No manifest | [Fixed](bugs/inaccessible-state-directory-gives-yes.md), also [for a malformed one](bugs/malformed-manifest-ignored.md) |
+| `DamageCheck`, if the application's read fails | No missing probe | [The probes are judged alone](bugs/failed-application-read-skips-probes.md) |
+| `DamageCheck`, if the node is down or refuses the read | No damage | Unchanged. It is the stated limit `damage-without-evidence` |
 | `storeCampaignManifest` | Sent again later | Unchanged |
 | `ClusterOwners`, the survey, the lookup of an ID | Counted against a majority | Unchanged |
 

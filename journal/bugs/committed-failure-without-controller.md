@@ -20,7 +20,7 @@ an undecided failure, repeated the operation, and could succeed.
 | Store the segment in the ledger, and have an agent fetch it after an abort | Only a running ledger can be read, and the agents stop it 60 s after they lose the coordinator |
 | Make a replacement wait until every agent has replied or is lost | Each move of the controller would leave the roles unobserved for up to 60 s |
 
-**What remains.** A replacement waits 10 s for its own agent's listing, and 2 s for the others. It misses a proposal that the ledger never got, if every agent that has it is silent for that time.
+**What remains.** A replacement waits 10 s for its own agent's listing, and 2 s for the others, except those from which the controller has moved. It misses a proposal that the ledger never got, if only silent or former agents have it.
 The proposal still counts if the attempt ends before that round is read.
 
 **Cost.** One more segment for each intermediate read and each finding. An intermediate read becomes durable later, by the time that its segment takes. A takeover lists the segments, which takes up to 2 s if a machine is silent.

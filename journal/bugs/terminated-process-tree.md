@@ -12,6 +12,7 @@ It restarts the controller, which then ends the attempt as after any lost machin
 
 **Rejected.** Letting the agent only outlast the signal. The replacement controller would blame the dead servers on the database, and that unresolved round would rule out a "yes".
 
-**Cost.** The command exits after 12 to 15 s instead of 0.5 s. SIGTERM alone no longer ends the local agent or a shared ledger JVM. The ledger nodes of a trial with `harness_faults` still exit on it.
+**Cost.** The command exited after 7 to 15 s on two loaded cores, instead of 0.5 s. SIGTERM alone no longer ends the local agent or a shared ledger JVM. The ledger nodes of a trial with `harness_faults` still exit on it.
 
-**Test.** `InterruptedCampaignTest.signalToEveryProcessKeepsTheFinishedRounds`. The first case now keeps two rounds, and `--resume` runs the other two.
+**Test.** `InterruptedCampaignTest.signalToEveryProcessKeepsTheFinishedRounds`. Five real campaigns got the signal again. Three clean ones, one of them on PostgreSQL, kept
+two rounds, and `--resume` ran the other two. A loss and a failed restore, each signalled as its proposed segment appeared, still counted.

@@ -35,13 +35,23 @@ record ProposalRecovery(TrialContext context) {
                                     Futures.runInOrder(proposals, context.log()::adoptProposal))));
   }
 
-  /** Every agent gets each proposal, so a silent remote agent delays the takeover only briefly. */
+  /**
+   * Every agent gets each proposal, so a silent remote agent delays the takeover only briefly, and
+   * one that the controller has left for its silence is not asked.
+   */
   private CompletableFuture<Map<AgentPort, List<SegmentId>>> listSegments() {
     AgentGroup agents = context.agents();
+    List<AgentPort> recipients =
+        agents.getAll().stream()
+            .filter(
+                agent ->
+                    agent.equals(agents.getLocalAgent())
+                        || !agents.listFormerControllerAgents().contains(agent))
+            .toList();
     return agents
         .callAgents(
             List.of(agents.getLocalAgent()),
-            agents.getAll(),
+            recipients,
             AgentGroup.REPLY_TIMEOUT,
             AgentPort::listSegments)
         .thenApply(

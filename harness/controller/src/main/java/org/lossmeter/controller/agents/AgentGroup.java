@@ -83,7 +83,7 @@ public final class AgentGroup {
     return plan.getAgents().stream().map(agents::get).toList();
   }
 
-  List<AgentPort> listFormerControllerAgents() {
+  public List<AgentPort> listFormerControllerAgents() {
     return plan.formerControllerAgents().stream().map(agents::get).toList();
   }
 

@@ -52,6 +52,8 @@ final class CollectionChecker {
         reference.findings().equals(expected)
             && (!outcomes.get(0).complete() || outcomes.get(0).findings().equals(expected)),
         evidence + " instead of " + expected);
+    TrialInvariant.COMPLETE_COLLECTION_HAS_EVERY_FINDING.check(
+        failure != Failure.LONG_PARTITION || !outcomes.get(0).complete(), evidence);
     TrialInvariant.FAILED_COLLECTION_COSTS_ONLY_TIME.check(
         outcomes.get(1).equals(reference), evidence);
   }

@@ -59,8 +59,10 @@ final class FindingsChecker {
         running = prefix.listFindings();
         versions.addAll(running);
         versions.addAll(checker.judgeNewSegments(prefix));
+        // The running checker ignores proposals, which follow all other segments in this order.
         TrialInvariant.RUNNING_FINDINGS_AGREE_WITH_HISTORY.check(
-            listVerdictInputs(checker.listFindings()).equals(listVerdictInputs(running)),
+            segment.id().kind() == SegmentId.Kind.PROPOSED
+                || listVerdictInputs(checker.listFindings()).equals(listVerdictInputs(running)),
             checker.listFindings() + " instead of " + running + " at " + segment.id());
       }
     }
