@@ -22,5 +22,7 @@ reordered commits leave the same rows. MySQL's and MariaDB's own restore still c
 
 **Cost.** A gap in the last rows before the fault is no longer reported on a former primary that has no later probe and no abandoned write. A node that lags or has diverged is read twice more if it lacks any of the round's rows.
 
+The first version overflowed the count of its open-ended ranges with two clients, which failed every such restore. The first real trial showed that.
+
 **Tests.** In `SharedHistoryTest`: `logThatEndsBetweenReorderedCommitsIsNotDamaged`, `probeOfAnotherWorkerCanPrecedeTheApplicationsMarker`, `replicaThatStoppedBeforeTheFaultMustHaveTheRowsOfItsLastMarker`,
 `nodePastTheForkMustHaveWhatTheFaultedPrimaryAcknowledgedDuringTheFault` and `nodeThatFollowedBeyondTheReadMustHaveEveryAcknowledgedRow`.

@@ -122,7 +122,9 @@ record SharedHistory(
     IdentitySet pastCut = slots.selectProbeWrites(read.subtract(cut));
     IdentitySet later = new IdentitySet();
     for (int clientId : pastCut.getClientIds()) {
-      later.add(clientId, pastCut.getRanges(clientId).getMaximum() + 1, RangeSet.MAX_VALUE);
+      long last = pastCut.getRanges(clientId).getMaximum();
+      // Open-ended ranges would overflow the set's cardinality, which its encoding includes.
+      later.add(clientId, last + 1, last + Integer.MAX_VALUE);
     }
     return later;
   }

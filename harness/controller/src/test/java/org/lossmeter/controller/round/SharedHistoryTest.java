@@ -170,6 +170,18 @@ class SharedHistoryTest {
   }
 
   @Test
+  void probesAfterTheReadOfSeveralClientsCanBeEncoded() throws IOException {
+    ClientSlots slots = new ClientSlots(2, 0);
+    IdentitySet cut = createRows(40, 40);
+    IdentitySet afterRead = SharedHistory.selectProbesAfterRead(slots, createRows(45, 45), cut);
+    ExpectedRows expected =
+        new SharedHistory(slots, cut, cut, cut, outcomes, List.of(), afterRead)
+            .deriveExpectedRows();
+
+    assertThat(ExpectedRows.decodeRows(expected.encodeRows())).isEqualTo(expected);
+  }
+
+  @Test
   void lastProbesShowThatANodeHasCaughtUpWithoutAFailover() throws IOException {
     outcomes.addAcks(1, 11, 40, FIRST);
     addApplicationAcks(FIRST.node(), 11, 40);
