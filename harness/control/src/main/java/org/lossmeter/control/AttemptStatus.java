@@ -23,4 +23,19 @@ public record AttemptStatus(
     long agentPeakResidentBytes,
     boolean faultBegan,
     List<ProcessFailure> failures,
-    int segmentCount) {}
+    int segmentCount) {
+  /** Returns this status without the process {@code name}. */
+  public AttemptStatus omitProcess(String name) {
+    return new AttemptStatus(
+        active,
+        progress,
+        processes.stream().filter(process -> !process.name().equals(name)).toList(),
+        committedDigest,
+        confirmedSteps,
+        agentCpuNanos,
+        agentPeakResidentBytes,
+        faultBegan,
+        failures,
+        segmentCount);
+  }
+}

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -131,7 +132,9 @@ final class AttemptMonitor {
 
     state.segments.copyNewSegments(replies.values());
     judgeSegments();
-    state.recordStatuses(replies.values(), getControllerAgent());
+    Map<Endpoint, AttemptStatus> statuses =
+        AttemptPoll.omitReplacedNodes(supervisor.getPlan(), replies.values());
+    state.recordStatuses(statuses, getControllerAgent());
     unknownToAgents =
         replies.values().isEmpty()
             && replies.failures().values().stream().anyMatch(RpcException.class::isInstance)
@@ -158,7 +161,7 @@ final class AttemptMonitor {
                 lostAgents.add(agent);
               }
             });
-    return new AttemptPoll(supervisor.getPlan(), state.getPhase(), replies.values(), lostAgents);
+    return new AttemptPoll(supervisor.getPlan(), state.getPhase(), statuses, lostAgents);
   }
 
   /** The result is computed from the recording, so the attempt needs no running findings. */

@@ -3,16 +3,20 @@ package org.lossmeter.coordinator.attempt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.lossmeter.common.Durations;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
 import org.lossmeter.control.ProcessFailure;
+import org.lossmeter.control.ProcessStatus;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.rules.trial.HarnessFailureRules;
@@ -90,8 +94,32 @@ public record AttemptPoll(
 
   /** A replacement counts once it has caught up. */
   boolean hasLedgerMajority() {
+    return hasLedgerMajority(node -> true);
+  }
+
+  boolean hasLedgerMajority(Predicate<ProcessPlan> isEligible) {
     List<ProcessPlan> nodes = plan.getProcesses(Role.LEDGER);
-    return 2 * nodes.stream().filter(this::isReady).count() > nodes.size();
+    return 2 * nodes.stream().filter(this::isReady).filter(isEligible).count() > nodes.size();
+  }
+
+  /** An agent keeps reporting a crash loop from which {@code process} has recovered. */
+  boolean isInCrashLoop(ProcessPlan process) {
+    return !isReady(process)
+        && listFailures().stream().anyMatch(failure -> failure.name().equals(process.name()));
+  }
+
+  /**
+   * Returns {@code replies} without the ledger nodes that {@code plan} has replaced. An agent with
+   * a full disk cannot store that plan, so it keeps reporting its node.
+   */
+  static Map<Endpoint, AttemptStatus> omitReplacedNodes(
+      AttemptPlan plan, Map<Endpoint, AttemptStatus> replies) {
+    Map<Endpoint, AttemptStatus> statuses = new LinkedHashMap<>(replies);
+    for (ProcessPlan former : plan.formerLedgerNodes()) {
+      statuses.computeIfPresent(
+          former.agent(), (agent, status) -> status.omitProcess(former.name()));
+    }
+    return statuses;
   }
 
   /**
@@ -117,17 +145,19 @@ public record AttemptPoll(
             > nodes.size();
   }
 
+  /** Returns empty unless the agent of {@code process} runs the attempt and has reported it. */
+  Optional<ProcessStatus> findStatus(ProcessPlan process) {
+    return Stream.ofNullable(statuses.get(process.agent()))
+        .filter(AttemptStatus::active)
+        .flatMap(status -> status.processes().stream())
+        .filter(found -> found.name().equals(process.name()))
+        .findFirst();
+  }
+
   private boolean isReady(ProcessPlan process) {
-    AttemptStatus status = statuses.get(process.agent());
-    return status != null
-        && status.active()
-        && status.processes().stream()
-            .anyMatch(
-                found ->
-                    found.name().equals(process.name())
-                        && found.running()
-                        && found.ready()
-                        && found.stoppedMillis() == 0);
+    return findStatus(process)
+        .filter(found -> found.running() && found.ready() && found.stoppedMillis() == 0)
+        .isPresent();
   }
 
   /** Returns a failure after which the attempt cannot reach a result. */

@@ -1,9 +1,7 @@
 package org.lossmeter.coordinator.attempt;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.common.Endpoint;
@@ -31,7 +29,7 @@ public final class AttemptSupervisor {
 
   private final AttemptDeadline deadline;
   private final RecentFaults recentFaults = new RecentFaults();
-  private final Map<Endpoint, Duration> missingSinceByAgent = new HashMap<>();
+  private final LedgerNodeHealth ledgerHealth = new LedgerNodeHealth();
   private AttemptPlan plan;
   private @Nullable Duration controllerMissingSince;
 
@@ -119,25 +117,22 @@ public final class AttemptSupervisor {
   }
 
   /**
-   * Returns a ledger node whose machine is lost, if a replacement can catch up and is of use. Call
-   * it for every poll.
+   * Returns a ledger node that its machine can no longer run, if a replacement can catch up and is
+   * of use. Call it for every poll.
    */
   Optional<ProcessPlan> findLostLedgerNode(AttemptPoll poll, Duration elapsed) {
     List<Endpoint> activeAgents = poll.listActiveAgents();
-    plan.getAgents().forEach(agent -> missingSinceByAgent.putIfAbsent(agent, elapsed));
-    missingSinceByAgent.keySet().removeAll(activeAgents);
+    ledgerHealth.recordPoll(poll, elapsed);
     // A later replacement could miss the recording, which goes to a majority of the machines.
     if (poll.phase() != Phase.LOAD
-        || !poll.hasLedgerMajority()
+        || !poll.hasLedgerMajority(node -> !ledgerHealth.hasFullDisk(node, elapsed))
         || !activeAgents.contains(AttemptPlans.getControllerAgent(plan))) {
       return Optional.empty();
     }
     return plan.getProcesses(Role.LEDGER).stream()
         .filter(
             node ->
-                elapsed
-                        .minus(missingSinceByAgent.getOrDefault(node.agent(), elapsed))
-                        .compareTo(LEDGER_NODE_TIMEOUT)
+                ledgerHealth.computeFailureDuration(node, elapsed).compareTo(LEDGER_NODE_TIMEOUT)
                     >= 0)
         .findFirst();
   }

@@ -16,9 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.Phase;
+import org.lossmeter.control.ProcessFailure;
 import org.lossmeter.control.ProcessStatus;
+import org.lossmeter.recording.observation.UnplannedFault;
 import org.lossmeter.settings.AttemptPlan;
 import org.lossmeter.settings.ProcessPlan;
+import org.lossmeter.settings.Role;
 
 /** When the coordinator replaces a ledger node, and in which order the agents get the plan. */
 class LedgerReplacementTest {
@@ -28,6 +31,8 @@ class LedgerReplacementTest {
 
   private final AttemptSupervisor supervisor = new AttemptSupervisor(PLAN);
   private final Map<Endpoint, AttemptStatus> statuses = new HashMap<>();
+  private final Set<String> nodesWithFullDisk = new HashSet<>();
+  private final Map<String, Long> fullDiskCounts = new HashMap<>();
   private Phase phase = Phase.LOAD;
   private Duration elapsed = Duration.ZERO;
 
@@ -54,6 +59,52 @@ class LedgerReplacementTest {
     loseMachine(otherProcess);
 
     assertThat(pollForSeconds(60)).isEmpty();
+  }
+
+  @Test
+  void replacesARunningNodeOnlyIfItsDiskStaysFull() {
+    nodesWithFullDisk.add("ledger-2");
+    assertThat(pollForSeconds(2)).isEmpty();
+    nodesWithFullDisk.clear();
+    assertThat(pollForSeconds(60)).isEmpty();
+
+    nodesWithFullDisk.add("ledger-2");
+
+    assertThat(pollForSeconds(5)).contains("ledger-2");
+  }
+
+  @Test
+  void nodeWithAFullDiskIsNoPartOfTheMajorityForAReplacement() {
+    nodesWithFullDisk.add("ledger-2");
+    loseMachine("ledger-1");
+
+    assertThat(pollForSeconds(60)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, ledger-2", "true, ''"})
+  void replacesANodeInACrashLoopUnlessItHasRecovered(boolean ready, String expectedName) {
+    reportProcess("ledger-2", ready);
+    Endpoint agent = PLAN.getProcess("ledger-2").agent();
+    List<ProcessFailure> failures = List.of(new ProcessFailure("ledger-2", Role.LEDGER, "EIO"));
+    statuses.put(
+        agent,
+        new AttemptStatus(
+            true, null, statuses.get(agent).processes(), null, Set.of(), 0, 0, true, failures, 0));
+
+    assertThat(pollForSeconds(5).orElse("")).isEqualTo(expectedName);
+  }
+
+  @Test
+  void omitsAReplacedNodeThatItsAgentStillReports() {
+    supervisor.replaceLedgerNode("ledger-1", SPARE, SPARE);
+    reportProcess("ledger-1", /* ready= */ true);
+
+    assertThat(AttemptPoll.omitReplacedNodes(supervisor.getPlan(), statuses).values())
+        .flatExtracting(AttemptStatus::processes)
+        .filteredOn(process -> process.name().equals("ledger-1"))
+        .extracting(ProcessStatus::address)
+        .containsExactly(SPARE);
   }
 
   @Test
@@ -140,6 +191,10 @@ class LedgerReplacementTest {
     Optional<ProcessPlan> lost = Optional.empty();
     for (int second = 0; second < secondCount && lost.isEmpty(); second++) {
       elapsed = elapsed.plusSeconds(1);
+      for (String name : nodesWithFullDisk) {
+        fullDiskCounts.merge(name, 2L, Long::sum);
+        reportProcess(name, /* ready= */ true);
+      }
       lost = supervisor.findLostLedgerNode(createPoll(), elapsed);
     }
     return lost.map(ProcessPlan::name);
@@ -168,7 +223,7 @@ class LedgerReplacementTest {
                     1,
                     true,
                     ready,
-                    Map.of(),
+                    Map.of(UnplannedFault.Kind.DISK_FULL, fullDiskCounts.getOrDefault(name, 0L)),
                     0,
                     0,
                     0))));
