@@ -9,14 +9,17 @@ import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ProxyPlan;
 import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
+import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.action.ProcessActions.SendSignal;
 import org.lossmeter.settings.topology.Link;
 import org.lossmeter.settings.topology.ProcessSpec;
 
 /**
  * Decides which {@link ProxyPlan#isIngress ingress proxies} a machine needs. Only a power cut's own
  * machine can read its flag, and its target runs on until SIGSTOP. In between, a remote client
- * would add to the loss, and a remote replica would reduce it.
+ * would add to the loss, and a remote replica would reduce it. Likewise, only a killed node's own
+ * machine can discard its delayed bytes at the instant of the signal.
  */
 final class IngressProxies {
   /** The ends of a {@link ProxyPlan}. */
@@ -26,9 +29,11 @@ final class IngressProxies {
 
   /** Returns those of the machine that runs the processes with {@code localNames}. */
   static List<Ingress> listProxies(TrialSettings settings, Set<String> localNames) {
-    if (settings.conditions().usesNamespaces()
-        || !hasAction(settings, Action.POWER_CUT)
-        || !(mayAcknowledgeAlone(settings) || mayDelayBytes(settings))) {
+    boolean hasPowerCut = hasAction(settings, Action.POWER_CUT);
+    boolean relaysClients = hasPowerCut && mayAcknowledgeAlone(settings);
+    boolean discardsDelayedBytes =
+        hasPowerCut ? mayDelayBytes(settings) : hasKill(settings) && hasDelayStep(settings);
+    if (settings.conditions().usesNamespaces() || !(relaysClients || discardsDelayedBytes)) {
       return List.of();
     }
     List<ProcessSpec> processes = settings.listProcesses();
@@ -43,7 +48,7 @@ final class IngressProxies {
       if (localNames.contains(process.name())) {
         continue;
       }
-      if (process.role() == Role.WORKER && mayAcknowledgeAlone(settings)) {
+      if (process.role() == Role.WORKER && relaysClients) {
         localNodes.forEach(
             node -> proxies.add(new Ingress(ProxyPlan.REMOTE_CLIENTS, new Link(node))));
       }
@@ -68,8 +73,18 @@ final class IngressProxies {
    */
   private static boolean mayDelayBytes(TrialSettings settings) {
     return !settings.conditions().computeMaxLatency().equals(settings.conditions().linkLatency())
-        || Stream.of(Action.LINK_DELAY, Action.LINK_LIMIT, Action.LINK_LOSS)
-            .anyMatch(action -> hasAction(settings, action));
+        || hasDelayStep(settings);
+  }
+
+  private static boolean hasDelayStep(TrialSettings settings) {
+    return Stream.of(Action.LINK_DELAY, Action.LINK_LIMIT, Action.LINK_LOSS)
+        .anyMatch(action -> hasAction(settings, action));
+  }
+
+  private static boolean hasKill(TrialSettings settings) {
+    return settings.fault().steps().stream()
+        .anyMatch(
+            step -> step.parameters() instanceof SendSignal send && send.signal() == Signal.KILL);
   }
 
   private static boolean hasAction(TrialSettings settings, Action action) {

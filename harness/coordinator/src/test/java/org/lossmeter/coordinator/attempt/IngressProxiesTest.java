@@ -29,6 +29,8 @@ class IngressProxiesTest {
         + ", ''",
     "power-cut, replication.mode=async, worker-1, ''",
     "power-cut, replication.fallback_timeout=never, database-1, ''",
+    "replica-lag, replication.mode=async, database-1, " + PEERS,
+    "kill-9, fault.varied=true, database-1, " + PEERS,
     "kill-9, replication.mode=async, database-1, ''"
   })
   void onlyRemoteConnectionsThatCanChangeACutsLossGetAProxy(
