@@ -22,9 +22,9 @@ import org.lossmeter.settings.ProcessConfiguration;
  * The channel's first line is a {@link Launch}. The agent closes the channel to end the instance,
  * and the host closes it once the instance has no effect any more.
  *
- * <p>An instance ends alone if it cannot start, or after an uncaught exception in one of its
- * threads. An {@link Error}, an instance that cannot close, and the end of the standard input halt
- * the host.
+ * <p>An instance ends alone if it cannot start, or after an uncaught exception or error in one of
+ * its threads. A failure of the JVM itself, an instance that cannot close, and the end of the
+ * standard input halt the host.
  */
 public final class RoleHost {
   /** The host closes a channel at once if this is its first line. */
@@ -73,10 +73,16 @@ public final class RoleHost {
     Runtime.getRuntime().halt(0);
   }
 
-  /** Runs on the failed thread. An {@link Error}, such as a full heap, concerns every instance. */
+  /** The instances share the heap, and a class that failed to initialize stays unusable. */
+  private static boolean affectsAllInstances(Throwable failure) {
+    return failure instanceof LinkageError
+        || (failure instanceof VirtualMachineError && !(failure instanceof StackOverflowError));
+  }
+
+  /** Runs on the failed thread. */
   private static void handleFailure(Thread thread, Throwable failure) {
     LineMultiplexer.Channel channel = INSTANCE_CHANNEL.get();
-    if (channel == null || failure instanceof Error) {
+    if (channel == null || affectsAllInstances(failure)) {
       RoleProcess.haltAfterFailure(thread, failure);
       return;
     }

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.settings.ProcessConfiguration;
 
@@ -25,6 +27,8 @@ import org.lossmeter.settings.ProcessConfiguration;
 class RoleHostTest {
   private static final String HEALTHY = "database-1";
   private static final String THROWS_EXCEPTION = "worker-1";
+  private static final String OVERFLOWS_STACK = "ledger-1";
+  private static final String FAILS_ASSERTION = "ledger-2";
   private static final String THROWS_ERROR = "controller";
 
   @TempDir Path directory;
@@ -40,6 +44,10 @@ class RoleHostTest {
               () -> {
                 if (context.getName().equals(THROWS_EXCEPTION)) {
                   throw new IllegalStateException("inconsistent state");
+                } else if (context.getName().equals(OVERFLOWS_STACK)) {
+                  throw new StackOverflowError("inconsistent state");
+                } else if (context.getName().equals(FAILS_ASSERTION)) {
+                  throw new AssertionError("inconsistent state");
                 } else if (context.getName().equals(THROWS_ERROR)) {
                   throw new OutOfMemoryError("exhausted heap");
                 }
@@ -84,14 +92,15 @@ class RoleHostTest {
     listener.close();
   }
 
-  @Test
-  void uncaughtExceptionEndsOnlyItsInstance() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {THROWS_EXCEPTION, OVERFLOWS_STACK, FAILS_ASSERTION})
+  void uncaughtExceptionEndsOnlyItsInstance(String name) throws IOException {
     LineMultiplexer.Channel healthy = startInstance(HEALTHY);
     assertThat(healthy.readLine()).asString(UTF_8).contains(ControlRequest.READY_LINE);
 
-    startInstance(THROWS_EXCEPTION).getInput().readAllBytes();
+    startInstance(name).getInput().readAllBytes();
 
-    assertThat(readLog(THROWS_EXCEPTION)).contains("inconsistent state", "closed the instance");
+    assertThat(readLog(name)).contains("inconsistent state", "closed the instance");
     assertThat(readLog(HEALTHY)).doesNotContain("closed the instance");
     healthy.getOutput().close();
     healthy.getInput().readAllBytes();
