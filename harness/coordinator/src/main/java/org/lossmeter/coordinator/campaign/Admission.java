@@ -153,7 +153,6 @@ final class Admission {
   /** Returns the trials that must stop growing, at most one for each disk that is about to fill. */
   List<String> listExcessTrialIds(Predicate<String> isGrowing, Duration elapsed) {
     return reservations.listMachines().stream()
-        .filter(DiskProjection::isOvercommitted)
         .flatMap(
             machine ->
                 disks

@@ -2,6 +2,7 @@ package org.lossmeter.coordinator.campaign;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,24 @@ final class DiskProjection {
   /** The free space must last for this fraction of each trial's growth. */
   private static final int GUARD_DIVISOR = 20;
 
+  /** The time that an attempt may need to finish its round after the free space was measured. */
+  private static final Duration STOP_TIME = Duration.ofSeconds(30);
+
   /** One attempt's files on one machine. */
-  private record Allocation(String trialId, long finalBytes, DiskGrowth growth, Duration start) {
+  private record Allocation(
+      String trialId, long finalBytes, boolean hasDataPath, DiskGrowth growth, Duration start) {
     double computeBytes(Duration time) {
       return (double) finalBytes * growth.computeShare(time.minus(start));
+    }
+
+    /** The load of an overdue attempt goes on, so its files outgrow {@code finalBytes}. */
+    double computeImminentGrowthBytes(Duration now) {
+      Duration horizon = growth.growthDuration().dividedBy(GUARD_DIVISOR);
+      if (now.compareTo(computeReleaseTime()) <= 0) {
+        return computeBytes(now.plus(horizon)) - computeBytes(now);
+      }
+      return (double) finalBytes
+          * growth.computeShareIncrease(Collections.max(List.of(horizon, STOP_TIME)));
     }
 
     Duration computeReleaseTime() {
@@ -48,7 +63,13 @@ final class DiskProjection {
             (agent, resources) ->
                 allocationsByAgent
                     .computeIfAbsent(agent, absent -> new ArrayList<>())
-                    .add(new Allocation(trialId, resources.diskBytes(), growth, now)));
+                    .add(
+                        new Allocation(
+                            trialId,
+                            resources.diskBytes(),
+                            resources.dataPathProcessCount() > 0,
+                            growth,
+                            now)));
   }
 
   void recordEnd(String trialId, Placement placement) {
@@ -98,18 +119,18 @@ final class DiskProjection {
 
   /**
    * Returns the youngest growing trial on {@code machine} if the growing ones would soon use up
-   * {@code freeBytes}, because an older attempt holds its files for longer than projected.
+   * {@code freeBytes}, because an attempt runs for longer than projected. A trial that has only a
+   * ledger node there outlasts a full disk.
    */
   Optional<String> findExcessTrial(
       MachineLoad machine, long freeBytes, Predicate<String> isGrowing, Duration now) {
     double growthBytes = 0;
     String youngestId = null;
     for (Allocation allocation : listAllocations(machine.agent())) {
-      Duration horizon = now.plus(allocation.growth.growthDuration().dividedBy(GUARD_DIVISOR));
-      double bytes = allocation.computeBytes(horizon) - allocation.computeBytes(now);
+      double bytes = allocation.computeImminentGrowthBytes(now);
       if (bytes > 0 && isGrowing.test(allocation.trialId)) {
         growthBytes += bytes;
-        youngestId = allocation.trialId;
+        youngestId = allocation.hasDataPath ? allocation.trialId : youngestId;
       }
     }
     return growthBytes > (double) freeBytes ? Optional.ofNullable(youngestId) : Optional.empty();

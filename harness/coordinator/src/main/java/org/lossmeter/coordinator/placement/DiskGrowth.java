@@ -28,6 +28,13 @@ public record DiskGrowth(double initialShare, Duration growthDuration, Duration 
     return initialShare + (1 - initialShare) * progress;
   }
 
+  /** Returns by how much the share rises in {@code interval} of load. */
+  public double computeShareIncrease(Duration interval) {
+    return (1 - initialShare)
+        * (double) interval.toMillis()
+        / Math.max(1, growthDuration.toMillis());
+  }
+
   /** Returns the age at which the trial's files are expected to be deleted. */
   public Duration computeReleaseAge() {
     return trialDuration.plus(trialDuration.dividedBy(OVERRUN_DIVISOR)).plus(TEARDOWN_TIME);

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.campaign.Admission.Start;
@@ -54,6 +55,7 @@ class StaggeredStartsTest {
   private final List<Duration> startTimes = new ArrayList<>();
   private Duration now = Duration.ZERO;
   private long minFreeBytes = Long.MAX_VALUE;
+  private boolean growsDuringOverrun;
   private int peakAttemptCount;
   private String dryRun = "";
 
@@ -84,6 +86,27 @@ class StaggeredStartsTest {
 
     assertThat(cancelledIds).isNotEmpty();
     assertThat(minFreeBytes).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2.3, 3})
+  void stopsAttemptsThatOutgrowTheirReservationsBeforeTheyFillTheDisk(double trialsPerDisk) {
+    growsDuringOverrun = true;
+
+    runCampaign(1, 1, trialsPerDisk, Duration.ofHours(2));
+
+    assertThat(startTimes).containsOnly(Duration.ZERO);
+    assertThat(cancelledIds).isNotEmpty();
+    assertThat(minFreeBytes).isPositive();
+  }
+
+  @Test
+  void stopsNoOverdueAttemptWhileTheDiskHasRoom() {
+    growsDuringOverrun = true;
+
+    runCampaign(1, 1, 10, Duration.ofHours(2));
+
+    assertThat(cancelledIds).isEmpty();
   }
 
   /** Each attempt holds its files for {@code overrun} longer than estimated. */
@@ -165,7 +188,11 @@ class StaggeredStartsTest {
   private long computeUsedBytes(Attempt attempt, Endpoint agent) {
     Shape shape = shapes.estimateShape(attempt.start.trial());
     Resources reserved = attempt.reservations.getOrDefault(agent, Resources.NONE);
-    return (long)
-        ((double) reserved.diskBytes() * shape.growth().computeShare(now.minus(attempt.startTime)));
+    Duration age = now.minus(attempt.startTime);
+    double share = shape.growth().computeShare(age);
+    if (growsDuringOverrun && age.compareTo(shape.duration()) > 0) {
+      share += shape.growth().computeShareIncrease(age.minus(shape.duration()));
+    }
+    return (long) ((double) reserved.diskBytes() * share);
   }
 }
