@@ -1,14 +1,15 @@
 package org.lossmeter.agent;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import org.lossmeter.common.UsageException;
+import org.lossmeter.control.MachineInfo;
 import org.lossmeter.process.Commands;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
+import org.lossmeter.settings.topology.ProcessSpec;
 
 /** Checks the operating system features that every trial needs, whatever its database. */
 public final class MachineRequirements {
@@ -23,7 +24,32 @@ public final class MachineRequirements {
   /** An agent's pipes and sockets for each process that it starts. */
   private static final int DESCRIPTORS_PER_PROCESS = 8;
 
+  /** A proxy's listener, and both sockets of two connections. */
+  private static final int DESCRIPTORS_PER_LINK = 5;
+
+  /** A ledger node's selector, files and sockets, without those for the workers. */
+  private static final int LEDGER_NODE_DESCRIPTOR_COUNT = 20;
+
+  /** A relayed connection has an accepted and a dialed socket. */
+  public static final int DESCRIPTORS_PER_RELAYED_CONNECTION = 2;
+
   private MachineRequirements() {}
+
+  /** Returns the part of {@code openFileLimit} that concurrent trials may reserve. */
+  public static long computeUsableDescriptorCount(long openFileLimit) {
+    return openFileLimit - AGENT_DESCRIPTOR_COUNT;
+  }
+
+  /** Returns what {@code process} adds to its agent, or to the JVM that its ledger nodes share. */
+  public static long estimateDescriptorCount(ProcessSpec process, TrialSettings settings) {
+    return process.role() == Role.LEDGER
+        ? LEDGER_NODE_DESCRIPTOR_COUNT + (long) settings.load().workers()
+        : DESCRIPTORS_PER_PROCESS + (long) DESCRIPTORS_PER_LINK * process.links().size();
+  }
+
+  public static int countClientConnections(LoadSettings load) {
+    return (load.clients() - 1) / load.clientsPerConnection() + 1;
+  }
 
   /** Throws a {@link UsageException} unless the programs that launch child processes work. */
   public static void checkPrograms() {
@@ -45,20 +71,28 @@ public final class MachineRequirements {
    * inherit, suffices for a database node and for the agent of one trial.
    */
   public static void checkOpenFileLimit(TrialSettings settings) {
+    checkOpenFileLimit(settings, /* relaysClients= */ false);
+  }
+
+  /** With {@code relaysClients}, every client connection passes through the agent. */
+  public static void checkOpenFileLimit(TrialSettings settings, boolean relaysClients) {
     LoadSettings load = settings.load();
-    long nodeCount =
-        (load.clients() - 1L) / load.clientsPerConnection() + 1 + NODE_DESCRIPTOR_COUNT;
+    long connectionCount = countClientConnections(load);
+    long nodeCount = connectionCount + NODE_DESCRIPTOR_COUNT;
     int processCount = settings.listProcesses().size();
-    long agentCount = AGENT_DESCRIPTOR_COUNT + (long) DESCRIPTORS_PER_PROCESS * processCount;
+    long agentCount =
+        AGENT_DESCRIPTOR_COUNT
+            + (long) DESCRIPTORS_PER_PROCESS * processCount
+            + (relaysClients ? DESCRIPTORS_PER_RELAYED_CONNECTION * connectionCount : 0);
     long requiredCount = Math.max(nodeCount, agentCount);
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        && system.getMaxFileDescriptorCount() < requiredCount) {
+    long limit = MachineInfo.readOpenFileLimit();
+    if (limit < requiredCount) {
       throw new UsageException(
           "the open file limit is "
-              + system.getMaxFileDescriptorCount()
+              + limit
               + "; expected at least "
               + requiredCount
-              + (nodeCount >= agentCount
+              + (nodeCount >= agentCount || relaysClients
                   ? " for load.clients="
                       + load.clients()
                       + ". Raise ulimit -n or load.clients_per_connection"

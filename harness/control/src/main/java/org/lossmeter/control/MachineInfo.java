@@ -1,6 +1,7 @@
 package org.lossmeter.control;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import org.lossmeter.common.BuildInfo;
  * A machine's capacity, and the highest coordinator generation that has claimed it.
  *
  * @param machineId equal for the agents of one machine, whatever their addresses; null if unknown
+ * @param openFileLimit that of the agent's process
  */
 public record MachineInfo(
     int cores,
@@ -20,10 +22,11 @@ public record MachineInfo(
     String version,
     long generation,
     @Nullable String machineId,
-    @Nullable MachineUsage usage) {
+    @Nullable MachineUsage usage,
+    long openFileLimit) {
   public MachineInfo(
       int cores, long memoryBytes, long freeDiskBytes, String version, long generation) {
-    this(cores, memoryBytes, freeDiskBytes, version, generation, null, null);
+    this(cores, memoryBytes, freeDiskBytes, version, generation, null, null, Long.MAX_VALUE);
   }
 
   /** Measures this machine and the file system of {@code directory}. */
@@ -35,7 +38,15 @@ public record MachineInfo(
         BuildInfo.getVersion(),
         0,
         readMachineId(),
-        MachineUsage.measure());
+        MachineUsage.measure(),
+        readOpenFileLimit());
+  }
+
+  /** Returns the open file limit of this process, which its children inherit. */
+  public static long readOpenFileLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? system.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
   }
 
   /** Virtual machines that were restored from one snapshot share the boot ID. */

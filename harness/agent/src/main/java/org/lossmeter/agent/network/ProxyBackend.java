@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.lossmeter.agent.AgentOptions;
+import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.Dialer;
 import org.lossmeter.network.LinkControl;
@@ -70,6 +71,7 @@ public final class ProxyBackend implements NetworkBackend {
     String host = options.listenAddress().host();
     Endpoint server = plan.getProcess(proxy.to()).resolvePort(proxy.port());
     if (proxy.from().equals(ProxyPlan.REMOTE_CLIENTS)) {
+      MachineRequirements.checkOpenFileLimit(plan.settings(), /* relaysClients= */ true);
       return LinkProxy.start(loop, host, proxy, server, clientTable, Duration.ZERO);
     }
     Duration latency =

@@ -99,7 +99,8 @@ public final class AgentService implements AgentApi {
               measured.version(),
               highestGeneration,
               measured.machineId(),
-              measured.usage());
+              measured.usage(),
+              measured.openFileLimit());
         });
   }
 

@@ -34,7 +34,6 @@ import org.lossmeter.coordinator.placement.MachineLoad;
 import org.lossmeter.coordinator.placement.Placement;
 import org.lossmeter.coordinator.placement.Placer;
 import org.lossmeter.coordinator.placement.ProcessDemand;
-import org.lossmeter.coordinator.placement.Resources;
 import org.lossmeter.coordinator.placement.SharedLedgerWarnings;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.settings.Inventory;
@@ -136,10 +135,9 @@ public final class Fleet implements Closeable {
     while (!Files.exists(existing)) {
       existing = Objects.requireNonNull(existing.getParent());
     }
-    return new MachineLoad(
-        new Endpoint("localhost", 0),
-        Reservations.computeCapacity(MachineInfo.measure(existing), NetworkCapacity.DEFAULT),
-        Resources.NONE);
+    Reservations local = new Reservations(NetworkCapacity.DEFAULT);
+    local.updateCapacity(new Endpoint("localhost", 0), MachineInfo.measure(existing));
+    return local.listMachines().get(0);
   }
 
   /** Fences every earlier coordinator of these agents, and starts the heartbeats. */

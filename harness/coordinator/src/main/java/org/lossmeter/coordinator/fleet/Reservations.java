@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.placement.MachineLoad;
@@ -83,7 +84,10 @@ public final class Reservations {
     machines.put(
         agent,
         limitToFreeDisk(
-            machine.withCapacity(measured.withDiskBytes(idleDiskBytes.getOrDefault(agent, 0L)))));
+            machine
+                .withCapacity(measured.withDiskBytes(idleDiskBytes.getOrDefault(agent, 0L)))
+                .withDescriptorLimit(
+                    MachineRequirements.computeUsableDescriptorCount(info.openFileLimit()))));
   }
 
   /**

@@ -13,6 +13,7 @@ import org.lossmeter.common.Endpoint;
  * @param backoffCount how often the machine was found slow since it last completed a trial
  * @param slow whether the last of those backoffs still lasts
  * @param unmeasured whether the machine's speed is not known yet
+ * @param descriptorLimit the open files that several trials may reserve together
  */
 @RecordBuilder
 public record MachineLoad(
@@ -23,7 +24,8 @@ public record MachineLoad(
     double measuredLimit,
     int backoffCount,
     boolean slow,
-    boolean unmeasured)
+    boolean unmeasured,
+    long descriptorLimit)
     implements MachineLoadBuilder.With {
   /**
    * The share of a trial that may exceed {@code measuredLimit}. The limit extrapolates linearly,
@@ -35,7 +37,7 @@ public record MachineLoad(
   private static final double LEDGER_TOLERANCE = 0.12;
 
   public MachineLoad(Endpoint agent, Resources capacity, Resources reserved) {
-    this(agent, capacity, reserved, 1, 1, 0, false, false);
+    this(agent, capacity, reserved, 1, 1, 0, false, false, Long.MAX_VALUE);
   }
 
   public boolean isIdle() {
@@ -51,13 +53,18 @@ public record MachineLoad(
     return reserved.traffic().computeShare(capacity.traffic()) <= 1;
   }
 
+  boolean hasEnoughDescriptors() {
+    return reserved.descriptorCount() <= descriptorLimit;
+  }
+
   public boolean hasEnoughMemoryAndDisk() {
     return reserved.memoryBytes() <= capacity.memoryBytes()
         && reserved.diskBytes() <= capacity.diskBytes();
   }
 
   /**
-   * The only trial on a machine is exempt from both limits, so that they can rise again.
+   * The only trial on a machine is exempt from both limits on utilization, so that they can rise
+   * again. Its agent checks its open files.
    *
    * @param added the part of {@code reserved} that belongs to the trial that is being placed
    */
@@ -72,7 +79,8 @@ public record MachineLoad(
             ? LEDGER_TOLERANCE
             : TRIAL_TOLERANCE * added.computeShare(capacity);
     return reserved.equals(added)
-        || utilization <= Math.min(utilizationLimit, measuredLimit + tolerance);
+        || (utilization <= Math.min(utilizationLimit, measuredLimit + tolerance)
+            && hasEnoughDescriptors());
   }
 
   /** Returns how many times {@code demand} fits into the unreserved cores, memory and disk. */

@@ -108,6 +108,7 @@ public final class Placer {
         .filter(machine -> !ledgerAgents.contains(machine.agent()))
         .map(machine -> machine.withReserved(machine.reserved().plus(required)))
         .filter(MachineLoad::hasEnoughMemoryAndDisk)
+        .filter(MachineLoad::hasEnoughDescriptors)
         // A running attempt cannot wait for cores, so a full machine is better than none.
         .min(
             Comparator.<MachineLoad>comparingLong(

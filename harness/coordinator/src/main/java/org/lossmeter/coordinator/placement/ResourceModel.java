@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ResourceEstimate;
+import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.DatabaseSettings;
 import org.lossmeter.settings.LoadSettings;
@@ -118,14 +119,16 @@ public final class ResourceModel {
                   + estimateMemoryBytes(role, settings),
               PROCESS_DISK_BYTES + writeDiskBytes,
               Traffic.NONE,
-              role == Role.DATABASE || role == Role.WORKER ? 1 : 0);
+              role == Role.DATABASE || role == Role.WORKER ? 1 : 0,
+              /* descriptorCount= */ 0);
       for (ProcessSpec process : settings.listProcesses()) {
         if (process.role() == role) {
           processes.add(
               new ProcessDemand(
                   role,
                   process.number(),
-                  resources,
+                  resources.withDescriptorCount(
+                      MachineRequirements.estimateDescriptorCount(process, settings)),
                   primaryMillicores,
                   process.name(),
                   process.node()));

@@ -6,9 +6,16 @@ import java.util.Locale;
  * An amount of CPU, memory, disk and network. Integers keep repeated reservations free of drift.
  *
  * @param dataPathProcessCount the workers and database nodes among the users of this amount
+ * @param descriptorCount the files that the agent, or its JVM for ledger nodes, opens for those
+ *     users
  */
 public record Resources(
-    long millicores, long memoryBytes, long diskBytes, Traffic traffic, long dataPathProcessCount) {
+    long millicores,
+    long memoryBytes,
+    long diskBytes,
+    Traffic traffic,
+    long dataPathProcessCount,
+    long descriptorCount) {
   public static final Resources NONE = new Resources(0, 0, 0);
 
   public Resources(long millicores, long memoryBytes, long diskBytes) {
@@ -16,15 +23,22 @@ public record Resources(
   }
 
   public Resources(long millicores, long memoryBytes, long diskBytes, Traffic traffic) {
-    this(millicores, memoryBytes, diskBytes, traffic, 0);
+    this(millicores, memoryBytes, diskBytes, traffic, 0, 0);
   }
 
   public Resources withMemoryBytes(long newMemoryBytes) {
-    return new Resources(millicores, newMemoryBytes, diskBytes, traffic, dataPathProcessCount);
+    return new Resources(
+        millicores, newMemoryBytes, diskBytes, traffic, dataPathProcessCount, descriptorCount);
   }
 
   public Resources withDiskBytes(long newDiskBytes) {
-    return new Resources(millicores, memoryBytes, newDiskBytes, traffic, dataPathProcessCount);
+    return new Resources(
+        millicores, memoryBytes, newDiskBytes, traffic, dataPathProcessCount, descriptorCount);
+  }
+
+  Resources withDescriptorCount(long newDescriptorCount) {
+    return new Resources(
+        millicores, memoryBytes, diskBytes, traffic, dataPathProcessCount, newDescriptorCount);
   }
 
   /** Returns the larger of the shares of the cores and of the network of {@code capacity}. */
@@ -39,7 +53,8 @@ public record Resources(
         memoryBytes + other.memoryBytes,
         diskBytes + other.diskBytes,
         traffic.plus(other.traffic),
-        dataPathProcessCount + other.dataPathProcessCount);
+        dataPathProcessCount + other.dataPathProcessCount,
+        descriptorCount + other.descriptorCount);
   }
 
   public Resources minus(Resources other) {
@@ -52,7 +67,8 @@ public record Resources(
         memoryBytes * factor,
         diskBytes * factor,
         traffic.times((double) factor),
-        dataPathProcessCount * factor);
+        dataPathProcessCount * factor,
+        descriptorCount * factor);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator.placement;
 
 import java.time.Duration;
+import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.load.worker.TickInterval;
 import org.lossmeter.recording.ProbeCodec;
 import org.lossmeter.settings.LoadSettings;
@@ -27,7 +28,7 @@ final class TrafficModel {
   static TrialTraffic estimateTraffic(TrialSettings settings) {
     LoadSettings load = settings.load();
     double rate = (double) load.getPeakRate();
-    double connectionCount = Math.ceil((double) load.clients() / load.clientsPerConnection());
+    int connectionCount = MachineRequirements.countClientConnections(load);
     double requestRate =
         Math.min(rate, connectionCount * computeFrequency(TickInterval.computeInterval(settings)));
     double replyRate =
@@ -45,7 +46,8 @@ final class TrafficModel {
             rate / load.workers() * LEDGER_BYTES_PER_WRITE),
         load.workers(),
         settings.database().cluster() == null ? settings.countProcesses(Role.DATABASE) : 0,
-        settings.ledger().nodes());
+        settings.ledger().nodes(),
+        connectionCount);
   }
 
   /** A message that exceeds one segment takes several packets. */

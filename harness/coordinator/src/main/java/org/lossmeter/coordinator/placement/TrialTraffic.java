@@ -1,6 +1,7 @@
 package org.lossmeter.coordinator.placement;
 
 import java.util.List;
+import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.settings.Role;
 
 /**
@@ -10,6 +11,7 @@ import org.lossmeter.settings.Role;
  * @param replication between the primary and one replica
  * @param ledger between one worker and one ledger node
  * @param databaseCount 0 for an attached cluster, whose nodes run on no agent's machine
+ * @param connectionCount the clients' connections to the primary
  */
 public record TrialTraffic(
     Traffic clients,
@@ -17,12 +19,27 @@ public record TrialTraffic(
     Traffic ledger,
     int workerCount,
     int databaseCount,
-    int ledgerCount) {
+    int ledgerCount,
+    int connectionCount) {
 
   /** Returns what a machine with {@code processes} needs, including its network. */
   Resources sumMachineResources(List<ProcessDemand> processes) {
     return ResourceModel.sumResources(processes)
-        .plus(new Resources(0, 0, 0, computeMachineTraffic(processes)));
+        .plus(
+            new Resources(0, 0, 0, computeMachineTraffic(processes))
+                .withDescriptorCount(countRelayDescriptors(processes)));
+  }
+
+  /** The agent of a database node may relay the connections of the workers on other machines. */
+  private long countRelayDescriptors(List<ProcessDemand> processes) {
+    if (databaseCount == 0 || countProcesses(processes, Role.DATABASE) == 0) {
+      return 0;
+    }
+    long remoteWorkerCount = workerCount - countProcesses(processes, Role.WORKER);
+    return MachineRequirements.DESCRIPTORS_PER_RELAYED_CONNECTION
+        * remoteWorkerCount
+        * connectionCount
+        / workerCount;
   }
 
   /** Returns the traffic of a machine with {@code processes}. Any node may become the primary. */

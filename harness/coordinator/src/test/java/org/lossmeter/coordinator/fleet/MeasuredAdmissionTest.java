@@ -73,7 +73,7 @@ class MeasuredAdmissionTest {
     for (int index = 0; index <= 10; index++) {
       MachineUsage usage = new MachineUsage(650L * index, 550L * index, TERABYTE, null);
       reservations.updateCapacity(
-          AGENT, new MachineInfo(4, TERABYTE, TERABYTE, "", 0, null, usage));
+          AGENT, new MachineInfo(4, TERABYTE, TERABYTE, "", 0, null, usage, Long.MAX_VALUE));
       if (index == 0) {
         reservations.reserveResources(Placer.requirePlacement(fullTrial, List.of(getMachine())));
       }
@@ -153,7 +153,8 @@ class MeasuredAdmissionTest {
                   new CpuQuota(CORE_COUNT, busyTicks * 10_000, totalTicks * 10_000 / CORE_COUNT))
               : new MachineUsage(busyTicks, idleTicks, availableMemoryBytes, /* quota= */ null);
       reservations.updateCapacity(
-          AGENT, new MachineInfo(CORE_COUNT, TERABYTE, TERABYTE, "", 0, null, usage));
+          AGENT,
+          new MachineInfo(CORE_COUNT, TERABYTE, TERABYTE, "", 0, null, usage, Long.MAX_VALUE));
       SetupLimit setupLimit = SetupLimit.create(reservations, List.of(getMachine()), List.of());
       for (Placement placement :
           Placer.placeTrials(

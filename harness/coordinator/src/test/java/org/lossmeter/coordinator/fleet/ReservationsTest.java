@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.coordinator.placement.Placement;
@@ -40,6 +42,15 @@ class ReservationsTest {
     assertThat(countAdmittedTrials()).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, 1", "1024, 4"})
+  void admitsOnlyTheTrialsThatFitTheAgentsOpenFileLimit(long openFileLimit, int expectedCount) {
+    reservations.updateCapacity(
+        AGENT, new MachineInfo(64, TERABYTE, TERABYTE, "", 0, null, null, openFileLimit));
+
+    assertThat(countAdmittedTrials()).isEqualTo(expectedCount);
+  }
+
   @Test
   void admitsFewerTrialsAfterADegradedAttemptAndRecovers() {
     reportFreeDisk(TERABYTE);
@@ -67,7 +78,8 @@ class ReservationsTest {
             (host, machineId) ->
                 reservations.updateCapacity(
                     new Endpoint(host, 1),
-                    new MachineInfo(32, TERABYTE, TERABYTE, "", 0, machineId, null)));
+                    new MachineInfo(
+                        32, TERABYTE, TERABYTE, "", 0, machineId, null, Long.MAX_VALUE)));
     List<String> lines = new ArrayList<>();
 
     new SharedLedgerWarnings(reservations::getMachineId, lines::add).checkPlacement(placeTrial());

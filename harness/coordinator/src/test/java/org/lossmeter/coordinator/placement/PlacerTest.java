@@ -185,7 +185,8 @@ class PlacerTest {
     addProcesses(processes, Role.CONTROLLER, 1, small);
     return new TrialDemand(
         processes,
-        new TrialTraffic(Traffic.NONE, Traffic.NONE, Traffic.NONE, workerCount, 3, 3),
+        new TrialTraffic(
+            Traffic.NONE, Traffic.NONE, Traffic.NONE, workerCount, 3, 3, /* connectionCount= */ 0),
         PlacementMode.SPREAD);
   }
 
