@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.LOST;
 import static org.lossmeter.simulation.trial.MachineFailure.Kind.SLOW_AGENT;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.observation.NodeRole;
 
@@ -220,6 +222,43 @@ class PrimaryScenarioTest {
   }
 
   /** A later round loses the same acks, which must not shrink the first round's upper bound. */
+  /** The former primary holds one worker's writes for longer than its successor lives. */
+  @Test
+  void successorThatDiesBeforeTheOutcomesOfEarlierWritesHasAnExactLoss() {
+    List<ScenarioRun> runs =
+        new NamedScenario(ASYNC, "load.workers=2", "load.timeout=4s")
+            .setSteps(
+                """
+                    action: link-stall, target: primary, peers: replicas
+                    action: wait, duration: 800ms
+                    action: link-stall, target: primary, peers: worker-2
+                    action: link-stall, target: replica-1, peers: replicas
+                    action: link-stall, target: replica-2, peers: replicas
+                    action: switchover
+                    action: wait, duration: 1ms, trigger: promotion
+                    action: link-stall, target: current-primary, peers: former-primary
+                    action: wait, duration: 1200ms, trigger: ack
+                    name: fault, action: signal, signal: kill, target: current-primary
+                    action: heal, trigger: promotion""")
+            .runUntilReached(
+                "the first primary returned after its successor had served clients",
+                run ->
+                    run.listServingPrimaries().size() == 3
+                        && run.listServingPrimaries().get(2).node().equals("database-1"));
+
+    assertThat(runs).allMatch(run -> run.countLost() > 0);
+    KnownIssue.expectFailure(
+        "unread-primary-range",
+        "runs with unequal bounds",
+        () ->
+            assertThat(
+                    runs.stream()
+                        .filter(run -> run.getResult().lossBounds().upper() > run.countLost())
+                        .count())
+                .as("runs with unequal bounds")
+                .isZero());
+  }
+
   @Test
   void laterLossKeepsTheBoundOfAnUnreadPrimary() {
     new NamedScenario(
