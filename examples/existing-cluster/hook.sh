@@ -19,6 +19,12 @@ start_servers() {
   done
 }
 
+find_primary() {
+  for host in $hosts; do
+    curl --silent --fail --output /dev/null "http://$host:8008/primary" && echo "$host" && return
+  done
+}
+
 list_stuck_hosts() {
   status=$(curl --silent --fail "http://$primary:8008/patroni")
   for host in $hosts; do
@@ -79,6 +85,11 @@ case $1:${LOSSMETER_ACTION:-}:${LOSSMETER_SIGNAL:-} in
     shift
     hosts=$(printf '%s\n' "$@")
     run_on_hosts 'nft "add table ip lossmeter; delete table ip lossmeter"; systemctl kill --signal=CONT patroni || true'
+    start_servers
+    until primary=$(find_primary); do sleep 0.5; done
+    hosts=$(echo "$hosts" | grep -vxF "$primary")
+    rebuild_stuck_standbys
+    until stuck_hosts=$(list_stuck_hosts) && [ -z "$stuck_hosts" ]; do sleep 0.5; done
     start_servers
     ;;
   *)
