@@ -114,6 +114,15 @@ record CaptureInspection(
     List<ServerOption> listedOptions = OptionFiles.readOptions(server, listed);
     if (listed.server().isEmpty()) {
       check.checkOrigins().ifPresent(inputs::add);
+      if (captured.omitted().contains(CapturedServer.FILTER_TABLE)) {
+        inputs.add(
+            new MissingInput(
+                "server",
+                "The capture does not show the replication filters of %s (%s)."
+                    .formatted(node, captured.address()),
+                "that node's files in server, or a new capture by an account with SELECT on "
+                    + CapturedServer.FILTER_TABLE));
+      }
     } else {
       List<ServerOption> capturedOptions = readCapturedOptions(node, server);
       List<ServerOption> fileOptions = selectRestartOptions(server, listedOptions, capturedOptions);

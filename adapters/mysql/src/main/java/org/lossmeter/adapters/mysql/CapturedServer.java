@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapters.server.ServerFaults;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
@@ -25,6 +27,8 @@ import org.lossmeter.settings.ClusterCapture;
  * @param channels the rows of {@code SHOW REPLICA STATUS}
  * @param logStatus the row of {@code SHOW BINARY LOG STATUS}; empty without a binary log
  * @param installedLibraries those in {@code mysql.plugin}; empty if the account cannot read it
+ * @param globalFilters the rules of {@link #FILTER_TABLE} by name; null if the account cannot read
+ *     it. MariaDB has them in {@code variables}
  */
 record CapturedServer(
     String address,
@@ -35,7 +39,11 @@ record CapturedServer(
     ServerVariables status,
     List<SqlRow> channels,
     Map<String, String> logStatus,
-    List<String> installedLibraries) {
+    List<String> installedLibraries,
+    @Nullable Map<String, String> globalFilters) {
+  /** A node has this name among its omitted settings if its filters are unknown. */
+  static final String FILTER_TABLE = "performance_schema.replication_applier_global_filters";
+
   private static final Pattern DEFAULT_ORIGIN = Pattern.compile("COMPILED|COMPILE-TIME|AUTO|");
   private static final Pattern RUN_TIME_ORIGIN = Pattern.compile("DYNAMIC|SQL");
 
@@ -80,7 +88,32 @@ record CapturedServer(
         ServerVariables.queryVariables(session, "SHOW GLOBAL STATUS"),
         flavor.queryChannels(session),
         variables.isEnabled("log_bin") ? flavor.queryBinaryLogStatus(session).values() : Map.of(),
-        flavor instanceof MysqlFlavor ? queryInstalledLibraries(session) : List.of());
+        flavor instanceof MysqlFlavor ? queryInstalledLibraries(session) : List.of(),
+        flavor instanceof MysqlFlavor ? queryGlobalFilters(session) : Map.of());
+  }
+
+  private static @Nullable Map<String, String> queryGlobalFilters(SqlSession session)
+      throws SQLException {
+    Map<String, String> filters = new TreeMap<>();
+    try {
+      for (SqlRow row :
+          session.queryRows(
+              "SELECT filter_name AS name, filter_rule AS rule FROM " + FILTER_TABLE)) {
+        filters.put(row.getText("name"), row.getText("rule"));
+      }
+    } catch (SQLException e) {
+      if (MysqlCapturer.isPrivilegeError(e)) {
+        return null;
+      }
+      throw e;
+    }
+    // Without the performance schema, the table is empty whatever the filters are.
+    return session.queryText("SELECT @@performance_schema").equals("0") ? null : filters;
+  }
+
+  /** A channel reports its filters, including the global ones. */
+  private boolean hasUnreadFilters() {
+    return globalFilters == null && channels.isEmpty();
   }
 
   private static List<String> queryInstalledLibraries(SqlSession session) throws SQLException {
@@ -144,19 +177,34 @@ record CapturedServer(
         .filter(PluginLists::isSemiSync)
         .forEach(library -> originByName.put(library, ClusterCapture.Origin.OVERRIDE));
     lines.addAll(listStartupOptions());
-    // A primary has no channel, and gets the filters in its variables when it becomes a replica.
-    Stream.concat(
-            isPrimary() ? Stream.of(variables) : listRunningChannels().stream(),
-            Stream.of(ServerVariables.normalizeNames(logStatus)))
-        .flatMap(this::formatFilters)
-        .forEach(lines::add);
+    listFilterRows().stream().flatMap(this::formatFilters).distinct().forEach(lines::add);
+    // A trial assigns its own IDs. The captured one is only compared with the files'.
+    lines.add(formatLine(ServerIds.NAME, variables.getText(ServerIds.NAME)));
+    findOrigin(ServerIds.NAME).ifPresent(origin -> originByName.put(ServerIds.NAME, origin));
     return new ClusterCapture.Node(
         address,
         variables.getText("version"),
         lines,
         List.of(),
-        listCapturedNames().stream().filter(this::isOmitted).map(variables::getServerName).toList(),
+        Stream.concat(
+                listCapturedNames().stream()
+                    .filter(name -> isOmitted(name) && !name.equals(ServerIds.NAME))
+                    .map(variables::getServerName),
+                hasUnreadFilters() ? Stream.of(FILTER_TABLE) : Stream.empty())
+            .toList(),
         originByName);
+  }
+
+  /** A primary applies its own filters, or those of its stopped channel, once it is a replica. */
+  private List<ServerVariables> listFilterRows() {
+    List<ServerVariables> rows = new ArrayList<>(listRunningChannels());
+    if (isPrimary()) {
+      rows.add(variables);
+      rows.add(ServerVariables.normalizeNames(Objects.requireNonNullElse(globalFilters, Map.of())));
+      channels.stream().map(CapturedServer::normalizeRow).forEach(rows::add);
+    }
+    rows.add(ServerVariables.normalizeNames(logStatus));
+    return rows;
   }
 
   /**
@@ -189,6 +237,7 @@ record CapturedServer(
       if (variables.hasVariable(name)
           && !isPersisted(name)
           && (ReplicationFacts.isReplicationVariable(name)
+              || name.equals(ServerIds.NAME)
               || (name.equals(ServerVariables.SOURCE_ENABLED)
                   && isPrimary()
                   && variables.isEnabled(name)))) {
@@ -205,12 +254,33 @@ record CapturedServer(
                 .formatted(variables.getServerName(name), address));
       }
     }
+    facts.addAll(listHarmfulStatus());
+    return facts;
+  }
+
+  private List<String> listHarmfulStatus() {
+    List<String> facts = new ArrayList<>();
     if (isPrimary()
         && variables.isEnabled(ServerVariables.SOURCE_ENABLED)
         && !status.isEnabled("rpl_semi_sync_source_status")) {
       facts.add(
           "%s has fallen back to async replication: %s"
               .formatted(address, status.describeVariable("rpl_semi_sync_source_status")));
+    }
+    if (status.getText("innodb_redo_log_enabled").equals("OFF")) {
+      facts.add(
+          "%s cannot recover from a crash: %s"
+              .formatted(address, status.describeVariable("innodb_redo_log_enabled")));
+    }
+    if (status.getCount("replica_skipped_errors") > 0) {
+      facts.add(
+          "%s has skipped replicated writes: %s"
+              .formatted(address, status.describeVariable("replica_skipped_errors")));
+    }
+    if (hasUnreadFilters() && status.getCount("com_change_repl_filter") > 0) {
+      facts.add(
+          "%s changed its replication filters at run time, which only an account with SELECT on %s can read"
+              .formatted(address, FILTER_TABLE));
     }
     return facts;
   }

@@ -70,6 +70,7 @@ final class MysqlInspection {
         .flatMap(node -> options.apply(node).tmpfsInputs().stream())
         .distinct()
         .forEach(missingInputs::add);
+    missingInputs.addAll(listStatementFilters(nodes.stream().map(options).toList()));
     ClusterCapture capture = machine.findCapture(settings).orElse(null);
     if (capture != null) {
       CaptureInspection inspection = new CaptureInspection(settings, machine, capture);
@@ -80,6 +81,7 @@ final class MysqlInspection {
       for (String node : nodes) {
         missingInputs.addAll(inspection.checkNode(node, servers.apply(node), options.apply(node)));
       }
+      missingInputs.addAll(new ServerIds(settings, machine, capture).listDuplicates(servers));
     }
     String origin =
         rules.listDecidingVariables().stream()
@@ -122,6 +124,24 @@ final class MysqlInspection {
                 "persisted_settings",
                 "The files do not locate the data directory, whose mysqld-auto.cnf would override them."))
         : List.of();
+  }
+
+  /** Any node may become the primary whose statements another node filters. */
+  private static List<MissingInput> listStatementFilters(List<ServerOptions> nodes) {
+    if (nodes.stream().allMatch(node -> node.variables().getText("binlog_format").equals("ROW"))) {
+      return List.of();
+    }
+    return nodes.stream()
+        .flatMap(node -> node.databaseFilters().stream())
+        .limit(1)
+        .map(
+            filter ->
+                new MissingInput(
+                    "server",
+                    filter
+                        + " selects a logged statement by the session's default database, and not by the table that it writes to.",
+                    "binlog_format ROW on every node, or a replicate_wild_* filter instead"))
+        .toList();
   }
 
   private static @Nullable ServerSizes findLargestSizes(Collection<ServerOptions> nodes) {

@@ -97,7 +97,8 @@ final class OptionResolver {
                 .filter(option -> option.value() == null || ServerVariables.isOn(option.value()))
                 .isEmpty(),
         resolver.changes,
-        unsafeOptions.listTmpfsInputs());
+        unsafeOptions.listTmpfsInputs(),
+        ReplicationFilters.of(fileOptions, server.flavor(), variables).listDatabaseFilters());
   }
 
   private Map<String, String> selectUserValues(ServerVariables variables) {

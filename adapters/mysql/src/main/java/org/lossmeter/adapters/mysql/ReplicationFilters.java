@@ -71,7 +71,7 @@ record ReplicationFilters(List<ServerOption> options, Flavor flavor, boolean low
   void requireReplicated(@Nullable String schema) {
     if (schema == null) {
       for (Filter filter : listFilters()) {
-        if (!filter.type().contains("_ignore_") || !filter.value().matches(SYSTEM_SCHEMA)) {
+        if (!ignoresSystemSchema(filter)) {
           throw new UsageException(
               filter.option()
                   + " keeps writes from the replicas; set schema beside server in the local configuration to the schema that your applications write to");
@@ -119,6 +119,22 @@ record ReplicationFilters(List<ServerOption> options, Flavor flavor, boolean low
         .filter(filter -> excludesTable(filter, storedSchema, table))
         .map(Filter::option)
         .findFirst();
+  }
+
+  /**
+   * Returns the filters that test a statement's default database. No application's session has a
+   * system schema as its default.
+   */
+  List<ServerOption> listDatabaseFilters() {
+    return listFilters().stream()
+        .filter(
+            filter -> filter.type().matches(".*_(do|ignore)_db") && !ignoresSystemSchema(filter))
+        .map(Filter::option)
+        .toList();
+  }
+
+  private static boolean ignoresSystemSchema(Filter filter) {
+    return filter.type().contains("_ignore_") && filter.value().matches(SYSTEM_SCHEMA);
   }
 
   private List<Filter> listFilters() {

@@ -16,6 +16,7 @@ import org.lossmeter.settings.ServerSizes;
  * @param variables what the server makes of {@code allOptions}
  * @param userValues those of {@code variables} that {@code userOptions} set for every role
  * @param restartsWritable whether the user's files let a restarted primary accept writes
+ * @param databaseFilters the files' filters that may drop a statement by its default database
  */
 record ServerOptions(
     List<ServerOption> userOptions,
@@ -25,7 +26,8 @@ record ServerOptions(
     Map<String, String> userValues,
     boolean restartsWritable,
     List<SettingChange> changes,
-    List<MissingInput> tmpfsInputs) {
+    List<MissingInput> tmpfsInputs,
+    List<ServerOption> databaseFilters) {
   /** The largest timeout that MySQL accepts, about 49 days. */
   static final long MAX_FALLBACK_MILLIS = 0xFFFF_FFFFL;
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,7 @@ class CapturedFactsTest {
     final Map<String, String> channel = new HashMap<>();
     final Map<String, String> logStatus = new HashMap<>();
     final List<String> installedLibraries = new ArrayList<>();
+    @Nullable Map<String, String> globalFilters = Map.of();
 
     void setVariable(String name, String value, String origin) {
       variables.put(name, value);
@@ -204,6 +206,112 @@ class CapturedFactsTest {
         .singleElement()
         .asString()
         .contains("a has fallen back");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Innodb_redo_log_enabled, OFF", "Slave_skipped_errors, 5"})
+  void harmfulStatusRulesOutAYes(String name, String value) {
+    replica.status.put(name, value);
+
+    assertThat(describeCluster().unreproduced())
+        .singleElement()
+        .asString()
+        .startsWith("b ")
+        .containsIgnoringCase(name);
+  }
+
+  @Test
+  void filtersOfAMysqlPrimaryAreCaptured() {
+    type = "mysql";
+    primary.globalFilters = Map.of("REPLICATE_IGNORE_DB", "shop,stock");
+    primary.channel.putAll(Map.of("Replica_IO_Running", "No", "Replicate_Do_DB", "reports"));
+
+    assertThat(describeCluster().nodes().get(0).server())
+        .contains(
+            "replicate_ignore_db = \"shop\"",
+            "replicate_ignore_db = \"stock\"",
+            "replicate_do_db = \"reports\"");
+  }
+
+  @Test
+  void changedFiltersThatTheAccountCannotReadRuleOutAYes() {
+    type = "mysql";
+    nodes.forEach(node -> node.status.put("Com_change_repl_filter", "1"));
+    assertThat(describeCluster().unreproduced()).isEmpty();
+
+    nodes.forEach(node -> node.globalFilters = null);
+
+    assertThat(describeCluster().unreproduced())
+        .singleElement()
+        .asString()
+        .startsWith("a ")
+        .contains("SELECT on performance_schema.replication_applier_global_filters");
+  }
+
+  @Tag("extended")
+  @Test
+  void filtersThatTheAccountCannotReadNeedTheFiles() throws IOException {
+    type = "mysql";
+    primary.globalFilters = null;
+
+    assertThat(inspectWithFile(FILE, "").missingInputs()).isEmpty();
+    assertThat(listRequirements(inspectConfiguration("", "failover.toggle_semi_sync=true")))
+        .filteredOn(text -> text.contains("filters"))
+        .singleElement()
+        .asString()
+        .contains("database-1 (a)", "replication_applier_global_filters");
+  }
+
+  @Tag("extended")
+  @ParameterizedTest
+  @CsvSource({
+    "MIXED, binlog_do_db = shop, 1",
+    "STATEMENT, replicate_ignore_db = scratch, 1",
+    "MIXED, binlog_ignore_db = mysql, 0",
+    "MIXED, replicate_wild_do_table = shop.%, 0",
+    "ROW, binlog_do_db = shop, 0"
+  })
+  void databaseFilterNeedsRowLogging(String format, String filter, int expectedCount)
+      throws IOException {
+    nodes.forEach(node -> node.setVariable("binlog_format", format, "CONFIG"));
+
+    assertThat(
+            listRequirements(
+                inspectWithFile(
+                    FILE + "binlog_format = " + format + "\n" + filter + "\n", ", schema: shop")))
+        .hasSize(expectedCount)
+        .allMatch(text -> text.contains("default database") && text.contains("ROW"));
+  }
+
+  /** The shared file is the primary's, so its server_id says nothing of the other nodes. */
+  @Tag("extended")
+  @ParameterizedTest
+  @CsvSource({
+    "server_id = 2, CONFIG, 0",
+    "server_id = 7, SQL, 0",
+    "'', CONFIG, 0",
+    "server_id = 1, COMMAND-LINE, 0",
+    "server_id = 1, CONFIG, 1",
+    "'', SQL, 1"
+  })
+  void serverIdThatARestartDuplicatesRulesOutAYes(String line, String origin, int expectedCount)
+      throws IOException {
+    replica.origins.put("server_id", origin);
+    Files.writeString(directory.resolve("b.cnf"), "[mysqld]\n" + line);
+
+    assertThat(
+            listRequirements(
+                inspectWithFile(FILE + "server_id = 1", ", nodes: {database-2: {server: b.cnf}}")))
+        .hasSize(expectedCount)
+        .allMatch(text -> text.contains("database-1 and database-2 have the server_id 1"));
+  }
+
+  @Test
+  void persistedServerIdThatDiffersRulesOutAYes() {
+    replica.persisted.put("server_id", "1");
+
+    assertThat(describeCluster().unreproduced())
+        .containsExactly("b has persisted another value of server_id for its next start");
   }
 
   @Test
@@ -431,7 +539,8 @@ class CapturedFactsTest {
               parseReply(node.status),
               node.channel.isEmpty() ? List.of() : List.of(new SqlRow(node.channel)),
               node.logStatus,
-              node.installedLibraries));
+              node.installedLibraries,
+              node.globalFilters));
     }
     return MysqlCapturer.describeCluster(servers);
   }

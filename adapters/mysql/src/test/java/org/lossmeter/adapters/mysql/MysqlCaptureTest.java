@@ -98,6 +98,25 @@ class MysqlCaptureTest {
     assertThat(takeCapture().unsupported()).singleElement().asString().contains("does not apply");
   }
 
+  @Test
+  void filterOfAMysqlPrimaryIsCapturedOrReportedAsUnread() throws IOException {
+    cluster.startCluster(directory, "mysql");
+    executeOnEachNode(
+        "CREATE USER monitor IDENTIFIED BY 'monitor-secret'",
+        "UPDATE mysql.user SET Repl_client_priv = 'Y' WHERE user = 'monitor'",
+        "FLUSH PRIVILEGES");
+    MysqlStatements.executeStatements(
+        cluster, NODE_1, "CHANGE REPLICATION FILTER REPLICATE_IGNORE_DB = (shop)");
+    assertThat(takeCapture().unreproduced()).singleElement().asString().contains("filters");
+
+    executeOnEachNode(
+        "UPDATE mysql.user SET Select_priv = 'Y' WHERE user = 'monitor'", "FLUSH PRIVILEGES");
+
+    ClusterCapture capture = takeCapture();
+    assertThat(capture.unreproduced()).isEmpty();
+    assertThat(capture.nodes().get(0).server()).contains("replicate_ignore_db = \"shop\"");
+  }
+
   /** The servers report the origin of these variables as the default, whatever the file says. */
   @ParameterizedTest
   @ValueSource(strings = {"mysql", "mariadb"})
@@ -123,7 +142,8 @@ class MysqlCaptureTest {
             ServerVariables.normalizeNames(Map.of()),
             List.of(),
             Map.of(),
-            List.of());
+            List.of(),
+            Map.of());
     Files.write(directory.resolve("my.cnf"), server.describeNode().server());
     Path file = writeConfiguration(directory, "server: my.cnf");
 
