@@ -73,6 +73,11 @@ record CapturedServer(
         facts.add("%s of %s is %s".formatted(field, address, getField(field)));
       }
     }
+    if (!getField("unexpected_error_replies").matches("0?")) {
+      facts.add(
+          "%s has rejected a replicated command: unexpected_error_replies is %s"
+              .formatted(address, getField("unexpected_error_replies")));
+    }
     if ("yes".equals(parameters.get(RedisConfiguration.APPEND_ONLY))
         && !getField("aof_enabled").equals("1")) {
       facts.add(address + " has appendonly yes, but aof_enabled is 0");

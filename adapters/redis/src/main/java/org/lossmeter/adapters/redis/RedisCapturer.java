@@ -72,6 +72,11 @@ public final class RedisCapturer implements ClusterCapturer {
           "the replicas differ in master_host or master_port, or connected_slaves of %s lacks one"
               .formatted(primary.address()));
     }
+    // A replica that cannot select a database applies its writes to the previous one.
+    if (servers.stream().map(server -> server.parameters().get("databases")).distinct().count()
+        > 1) {
+      unreproduced.add("the nodes differ in databases, so a replica may misplace writes");
+    }
     if (sentinel != null) {
       unreproduced.addAll(sentinel.listUnreproducedFacts(replicas));
     }

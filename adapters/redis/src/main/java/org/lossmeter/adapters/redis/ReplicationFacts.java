@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  */
 final class ReplicationFacts {
   private static final Pattern REPLICATION_PARAMETER =
-      Pattern.compile("repl|append|aof|rdb|save|maxmemory|shutdown|propagation|import-mode");
+      Pattern.compile(
+          "repl|append|aof|rdb|save|maxmemory|shutdown|propagation|import-mode|^databases$");
 
   /** These choose an encoding, a CPU or the precision of an eviction. */
   private static final Pattern HARMLESS_PARAMETER =
@@ -23,7 +24,7 @@ final class ReplicationFacts {
       Pattern.compile(
           "role|connected_slaves|slave\\d+|min_slaves_good_slaves|slave_(priority|read_only)|replica_announced"
               + "|master_(host|port|link_status|last_io_seconds_ago|replid2?|link_down_since_seconds|link_up_since_seconds)"
-              + "|master_(current|total)_sync_attempts|master_client_id|total_disconnect_time_sec"
+              + "|master_(current|total)_sync_attempts|master_client_(id|io_thread)|total_disconnect_time_sec"
               + "|(master|second|slave|slave_read)_repl_offset|repl_backlog_(active|size|first_byte_offset|histlen)"
               + "|replica(_full_sync|s_repl)_buffer_(size|peak)|replicas_waiting_psync");
 

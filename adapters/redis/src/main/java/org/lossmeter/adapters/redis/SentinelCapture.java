@@ -51,6 +51,14 @@ record SentinelCapture(Map<String, String> group, List<Map<String, String>> repl
         facts.add("Sentinel has no connection to the replica " + captured.address());
       }
     }
+    for (Map<String, String> replica : replicas) {
+      if (capturedReplicas.stream()
+          .noneMatch(captured -> captured.runId().equals(replica.get("runid")))) {
+        facts.add(
+            "Sentinel lists the further replica %s, which confirms writes whenever it runs (SENTINEL RESET forgets a removed one)"
+                .formatted(replica.get("name")));
+      }
+    }
     return facts;
   }
 

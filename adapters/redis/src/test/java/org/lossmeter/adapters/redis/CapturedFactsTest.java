@@ -32,6 +32,7 @@ class CapturedFactsTest {
   @TempDir Path directory;
   private final Map<String, String> parameters =
       new HashMap<>(Map.of("appendonly", "yes", "appendfsync", "always", "dir", "/var/lib/redis"));
+  private final Map<String, String> replicaParameters = new HashMap<>();
   private String type = "redis";
   private String replicaFields = "";
   private @Nullable SentinelCapture sentinel;
@@ -57,6 +58,7 @@ class CapturedFactsTest {
     "master_failover_state:waiting-for-sync, master_failover_state",
     "master_host:outside, master_host",
     "aof_enabled:0, aof_enabled",
+    "unexpected_error_replies:2, unexpected_error_replies",
     "aof_last_write_status:err, aof_last_write_status"
   })
   void statusThatIsNotKnownToBeHarmlessRulesOutAYes(String field, String expectedName)
@@ -83,6 +85,36 @@ class CapturedFactsTest {
 
     assertThat(describeCluster("8.0.0").unreproduced())
         .containsExactly("Sentinel has no connection to the replica b");
+  }
+
+  @Test
+  void threadThatServesThePrimaryIsHarmless() throws IOException {
+    replicaFields = "master_client_io_thread:1\r\n";
+
+    assertThat(describeCluster("8.8.0").unreproduced()).isEmpty();
+  }
+
+  @Test
+  void differentDatabaseCountsRuleOutAYes() throws IOException {
+    parameters.put("databases", "16");
+    replicaParameters.put("databases", "1");
+
+    assertThat(describeCluster("8.0.0").unreproduced())
+        .containsExactly("the nodes differ in databases, so a replica may misplace writes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "d"})
+  void stoppedReplicaThatOnlySentinelListsRulesOutAYes(String runId) throws IOException {
+    SentinelCapture healthy = createSentinel("slave");
+    List<Map<String, String>> replicas = new ArrayList<>(healthy.replicas());
+    replicas.add(Map.of("name", "backup:6379", "runid", runId, "flags", "s_down,slave"));
+    sentinel = new SentinelCapture(healthy.group(), replicas);
+
+    assertThat(describeCluster("8.0.0").unreproduced())
+        .singleElement()
+        .asString()
+        .contains("backup:6379", "SENTINEL RESET");
   }
 
   @Test
@@ -181,6 +213,10 @@ class CapturedFactsTest {
     List<CapturedServer> servers = new ArrayList<>();
     for (String section : sections) {
       String name = "abc".substring(servers.size(), servers.size() + 1);
+      Map<String, String> nodeParameters = new HashMap<>(parameters);
+      if (name.equals("b")) {
+        nodeParameters.putAll(replicaParameters);
+      }
       servers.add(
           CapturedServer.parseReplies(
               name,
@@ -191,7 +227,7 @@ class CapturedFactsTest {
                   + "\r\n\r\n# Replication\r\n"
                   + section
                   + "master_replid:1f\r\n\r\n# Persistence\r\naof_enabled:1\r\n",
-              parameters));
+              nodeParameters));
     }
     return RedisCapturer.describeCluster(servers, sentinel);
   }
