@@ -56,11 +56,31 @@ public final class PostgresqlCapturer implements ClusterCapturer {
           "Patroni runs " + primary.address() + "; name its REST API with --failover-tool");
     }
     return describeCluster(
-        servers, tool == null ? null : PatroniCapture.queryCluster(tool.address()));
+        servers,
+        queryDatabaseFacts(context, primary),
+        tool == null ? null : PatroniCapture.queryCluster(tool.address()));
   }
 
-  /** {@code servers} starts with the primary. */
-  static Report describeCluster(List<CapturedServer> servers, @Nullable PatroniCapture patroni) {
+  private static List<String> queryDatabaseFacts(AdapterContext context, CapturedServer primary)
+      throws IOException {
+    ProcessPlan node =
+        context.plan().getProcesses(Role.DATABASE).stream()
+            .filter(process -> process.address().toString().equals(primary.address()))
+            .findFirst()
+            .orElseThrow();
+    try {
+      return new DatabaseContents(PostgresqlConnector.forCapture(context), node.name(), TIMEOUT)
+          .listUnreproducedFacts();
+    } catch (SQLException e) {
+      throw new IOException(primary.address() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * {@code servers} starts with the primary. {@link DatabaseContents} lists {@code databaseFacts}.
+   */
+  static Report describeCluster(
+      List<CapturedServer> servers, List<String> databaseFacts, @Nullable PatroniCapture patroni) {
     CapturedServer primary = servers.get(0);
     List<CapturedServer.Sender> outsideSenders = new ArrayList<>(primary.senders());
     List<String> unsupported = new ArrayList<>();
@@ -83,7 +103,7 @@ public final class PostgresqlCapturer implements ClusterCapturer {
       }
     }
     unsupported.addAll(listUnmatchedQuorums(primary, standbys, patroni));
-    List<String> unreproduced = new ArrayList<>();
+    List<String> unreproduced = new ArrayList<>(databaseFacts);
     servers.forEach(server -> unreproduced.addAll(server.listUnreproducedFacts()));
     if (patroni != null) {
       unreproduced.addAll(patroni.listUnreproducedFacts(servers));

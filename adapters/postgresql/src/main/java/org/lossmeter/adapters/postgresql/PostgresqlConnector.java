@@ -88,6 +88,13 @@ record PostgresqlConnector(
 
   @Override
   public Connection openConnection(String node, Duration timeout) throws SQLException {
+    return openConnection(
+        node,
+        applicationName.equals(CAPTURE_NAME) ? "postgres" : resolveLogin(context).user(),
+        timeout);
+  }
+
+  Connection openConnection(String node, String database, Duration timeout) throws SQLException {
     Endpoint endpoint = context.resolveEndpoint(node);
     DatabaseLogin login = resolveLogin(context);
     TrialSettings settings = context.plan().settings();
@@ -96,7 +103,7 @@ record PostgresqlConnector(
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setServerNames(new String[] {endpoint.host()});
     source.setPortNumbers(new int[] {endpoint.port()});
-    source.setDatabaseName(applicationName.equals(CAPTURE_NAME) ? "postgres" : login.user());
+    source.setDatabaseName(database);
     source.setApplicationName(applicationName);
     // Sends the application name in the startup message instead of a later statement.
     source.setAssumeMinServerVersion(PostgresqlAdapter.MINIMUM_VERSION.version());

@@ -326,7 +326,7 @@ class CapturedFactsTest {
               node.inactiveSlots,
               List.of()));
     }
-    return PostgresqlCapturer.describeCluster(servers, patroni);
+    return PostgresqlCapturer.describeCluster(servers, List.of(), patroni);
   }
 
   /** Inspects a configuration with the capture of {@code report}, and further {@code fields}. */

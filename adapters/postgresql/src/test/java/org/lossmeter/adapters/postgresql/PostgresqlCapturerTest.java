@@ -48,7 +48,7 @@ class PostgresqlCapturerTest {
 
   private static ClusterCapturer.Report describeStandbys(
       CapturedServer first, CapturedServer second) {
-    return PostgresqlCapturer.describeCluster(List.of(PRIMARY, first, second), null);
+    return PostgresqlCapturer.describeCluster(List.of(PRIMARY, first, second), List.of(), null);
   }
 
   private static CapturedServer createServer(

@@ -73,6 +73,37 @@ class PostgresqlCaptureTest {
   }
 
   @Test
+  void contentsOfADatabaseThatLoseWritesRuleOutAYes() throws Exception {
+    AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
+    try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
+      cluster.startServers();
+      writeLocalConfiguration(cluster, "");
+      runSql(cluster, "CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
+      runSql(cluster, "CREATE DATABASE shop");
+      runSql(cluster, "CREATE DATABASE vault");
+      String shopUrl = cluster.formatUrl(1) + "/shop";
+      cluster.runQuery(shopUrl, "CREATE TABLE orders (id int PRIMARY KEY)");
+      assertThat(takeCapture().get("unreproduced")).isEmpty();
+
+      cluster.runQuery(shopUrl, "ALTER TABLE orders SET UNLOGGED");
+      cluster.runQuery(
+          shopUrl,
+          """
+          CREATE FUNCTION on_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+          CREATE EVENT TRIGGER prepare_session ON login EXECUTE FUNCTION on_login()
+          """);
+      runSql(cluster, "REVOKE CONNECT ON DATABASE vault FROM PUBLIC");
+
+      assertThat(takeCapture().get("unreproduced"))
+          .map(JsonNode::asText)
+          .satisfiesExactly(
+              fact -> assertThat(fact).contains("shop", "unlogged", "public.orders"),
+              fact -> assertThat(fact).contains("shop", "login trigger", "prepare_session"),
+              fact -> assertThat(fact).contains("vault", "cannot read"));
+    }
+  }
+
+  @Test
   void trialRunsTheDynamicConfigurationOfPatroni() throws Exception {
     AdapterContractTest.assumeRunnable(
         List.of("database.type=postgresql", "failover.manager=patroni"));
