@@ -37,7 +37,7 @@ The lists come from the servers themselves: `SHOW GLOBAL VARIABLES`, `SHOW REPLI
 | `replicate_*_db`, `replicate_*_table`, `binlog_*_db` | Refused unless the captured ones and the files' ones each replicate `schema` |
 | `datadir`, `log_bin_basename`, `relay_log_basename`, InnoDB's three directories | Refused on a tmpfs |
 | `init_connect`, `init_replica`, `init_file` | Checked as in a file. No `yes` for other SQL, or for an `init_file` that no listed file names |
-| `server_id` | Refused if two nodes share it |
+| `server_id` | Refused if two nodes share it. No `yes` if they would after a restart |
 | `wsrep_on`, `group_replication_group_name` | Refused |
 | The other addresses, paths, accounts and keys of `IsolatedOptions` | Harmless |
 | The options `init-rpl-role` and `debug-no-sync`, which are no variables | Reproduced from the status: `Rpl_status`, and `Syncs` = 0 |
@@ -51,7 +51,7 @@ The lists come from the servers themselves: `SHOW GLOBAL VARIABLES`, `SHOW REPLI
 | Names, addresses, TLS, log files and positions, GTID sets, lag, thread states, last errors, counters | Harmless: identities and positions |
 | `Connect_Retry`, `Source_Retry_Count`, `Slave_heartbeat_period`, `Max_relay_log_size` | Harmless: they decide when a replica reconnects, and a disconnected one confirms nothing |
 
-The semi-sync status gives each node's clients, and whether the primary has fallen back. Its other entries are counters. `REPLICATION CLIENT` cannot read
+The semi-sync status gives each node's clients, and whether the primary has fallen back. Its other entries are counters. In the rest of the status, `Innodb_redo_log_enabled` = `OFF` and `Slave_skipped_errors` above 0 rule out a `yes`. `REPLICATION CLIENT` cannot read
 `performance_schema.replication_applier_configuration`. Its privilege, row-format and primary-key checks stop an applier with an error, which `Replica_SQL_Running` shows.
 
 To find the variables whose origin is wrong, a file set every variable to its own value. Among those that still reported a compiled origin, the storage engines, isolation level, time zone,
@@ -69,6 +69,7 @@ To find the variables whose origin is wrong, a file set every variable to its ow
 | Other senders and inactive slots, on any node; Patroni members that are not captured | Refused if any node's names, or strict mode's `*`, can select them. A node's own slot is a role |
 | A name in `synchronous_standby_names` that is no node's | Refused as in a file. If it may be the primary's own future name, no `yes` without `standby_names` |
 | `synchronous_standby_names` under synchronous mode | A role, unless it overrides Patroni's file, which is refused. No `yes` if the leader awaits fewer standbys than the mode implies |
+| An unlogged table, a login trigger, a database that the account cannot read | No `yes` |
 | A paused replay, the tag `replicatefrom`, a dynamic key that is neither applied nor an address, path, account or command | No `yes` |
 
 `pg_monitor` cannot read `pg_file_settings`, so an edit that was never reloaded shows only in the listed files. No `yes` would be possible if that counted as an unread fact.
@@ -84,7 +85,8 @@ To find the variables whose origin is wrong, a file set every variable to its ow
 | `master_host` and `master_port` that differ between replicas, `master_sync_in_progress`, `master_failover_state`, `aof_enabled` 0 with `appendonly yes`, an `aof_*_status` or `rdb_*_status` other than `ok` | No `yes` |
 | Offsets, backlog and buffer sizes, link times, sync attempts, and copies of parameters | Harmless: positions and counters |
 | Sentinel's quorum and three timing options | Reproduced. The other options come from `sentinel.conf` |
-| Sentinel's `flags` for the primary and each replica | No `yes` unless it reaches all of them |
+| Sentinel's `flags` for the primary and each replica | No `yes` unless it reaches all of them, and lists no other |
+| `databases` that differs between nodes or from the files, `unexpected_error_replies` above 0 | No `yes` |
 
 ## Cost
 
