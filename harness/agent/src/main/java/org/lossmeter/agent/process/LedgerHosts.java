@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.lossmeter.ledger.LedgerHostMain;
 import org.lossmeter.process.RoleHost;
 import org.lossmeter.settings.ProcessPlan;
 
@@ -25,8 +26,12 @@ public final class LedgerHosts {
     this.watchdog = watchdog;
   }
 
-  /** Starts {@code node}, whose configuration is in {@code files}, and a JVM if none has room. */
-  synchronized ProcessSet startNode(ProcessPlan node, ProcessFiles files, JitMode jitMode)
+  /**
+   * Starts {@code node}, whose configuration is in {@code files}, and a JVM if none has room. With
+   * {@code delayShutdown}, that JVM outlasts SIGTERM, as a local agent does.
+   */
+  synchronized ProcessSet startNode(
+      ProcessPlan node, ProcessFiles files, JitMode jitMode, boolean delayShutdown)
       throws IOException {
     RoleHost.Launch launch =
         new RoleHost.Launch(files.getConfigurationFile().toString(), files.getLogFile().toString());
@@ -44,6 +49,9 @@ public final class LedgerHosts {
         new ProcessBuilder(
                 JavaCommands.buildRoleCommand(node.role(), RoleCommands.LEDGER_HOST, jitMode))
             .redirectError(Redirect.appendTo(files.getLogFile().toFile()));
+    if (delayShutdown) {
+      builder.command().add(LedgerHostMain.DELAY_SHUTDOWN_OPTION);
+    }
     HostProcess host =
         new HostProcess(ProcessTree.startTree(builder, /* hasDescendants= */ false, watchdog));
     hosts.add(host);

@@ -67,7 +67,10 @@ public record ProcessLauncher(
     if (process.role() == Role.LEDGER && plan.settings().harnessFaults().isEmpty()) {
       ProcessSet node =
           ledgerHosts.startNode(
-              process, files, RoleCommands.selectJitMode(Role.LEDGER, plan.settings()));
+              process,
+              files,
+              RoleCommands.selectJitMode(Role.LEDGER, plan.settings()),
+              /* delayShutdown= */ !options.resumeAttempts());
       return new Incarnation(
           node,
           new RoleProcessHandle(node.getRoot()),
