@@ -7,7 +7,7 @@
 **Cause.** The manifests of 0.3.0 list their findings without a fingerprint, so they were ignored.
 
 **Fix.** Such a manifest names its output directory. `LegacyManifests` computes the fingerprints from that campaign, and stores them in the state directory, so they outlast it. If the directory
-is gone, the finding counts against every system, like an unresolved round of 0.4.0. `--exclude` can then set it aside, because only the user knows which system it was, and the card says so.
+is gone, the finding counts against every system, like an unresolved round of 0.4.0. At first, `--exclude` could then [set even a loss aside](legacy-loss-can-be-excluded.md).
 
 **Rejected.** Counting every such finding against every system. One experiment with async replication would then block all later answers.
 

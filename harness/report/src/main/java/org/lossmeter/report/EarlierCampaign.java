@@ -36,7 +36,8 @@ public record EarlierCampaign(
         Objects.requireNonNullElse(unresolved, List.<UnresolvedFinding>of()).stream()
             .map(
                 finding ->
-                    new UnresolvedFinding(finding.campaignId(), finding.fingerprint(), excluded))
+                    new UnresolvedFinding(
+                        finding.campaignId(), finding.fingerprint(), excluded, finding.loss()))
             .distinct()
             .toList();
   }

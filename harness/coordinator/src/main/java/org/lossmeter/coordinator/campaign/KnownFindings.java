@@ -201,17 +201,23 @@ public final class KnownFindings {
         listUnresolved(manifest));
   }
 
-  /** A loss of an unknown system counts like an unresolved round, which can be excluded. */
+  /** Includes the losses of an unknown system, because a {@link KnownLoss} has a fingerprint. */
   private List<UnresolvedFinding> listUnresolved(CampaignManifest manifest) {
-    String campaignId = manifest.campaignId();
     return findings.values().stream()
         .filter(finding -> finding.hasUnresolvedRound() || manifest.concernsAnySystem(finding))
-        .map(CampaignManifest.Finding::fingerprintDigest)
-        .distinct()
-        .sorted(Comparator.nullsFirst(Comparator.naturalOrder()))
+        .sorted(
+            Comparator.comparing(
+                    CampaignManifest.Finding::fingerprintDigest,
+                    Comparator.nullsFirst(Comparator.<String>naturalOrder()))
+                .thenComparing(CampaignManifest.Finding::severity))
         .map(
-            digest ->
-                new UnresolvedFinding(campaignId, fingerprints.get(digest), /* excluded= */ false))
+            finding ->
+                new UnresolvedFinding(
+                    manifest.campaignId(),
+                    fingerprints.get(finding.fingerprintDigest()),
+                    /* excluded= */ false,
+                    /* loss= */ !finding.hasUnresolvedRound()))
+        .distinct()
         .toList();
   }
 

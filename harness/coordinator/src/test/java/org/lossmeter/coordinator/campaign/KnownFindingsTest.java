@@ -13,6 +13,7 @@ import org.lossmeter.recording.Reason;
 import org.lossmeter.recording.RoundFindings;
 import org.lossmeter.report.EarlierCampaign;
 import org.lossmeter.result.KnownLoss;
+import org.lossmeter.result.UnresolvedFinding;
 
 class KnownFindingsTest {
   private static final CampaignManifest INITIAL =
@@ -102,6 +103,26 @@ class KnownFindingsTest {
                         .withFindings(Map.of("attempt", finding)))
                 .unresolved())
         .hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNRESOLVED, false, true", "MISSING_ACK, true, false"})
+  void exclusionSetsAsideNoLossOfAnUnknownSystem(
+      CampaignManifest.Severity severity, boolean expectedLoss, boolean expectedExclusion) {
+    CampaignManifest manifest =
+        INITIAL
+            .withOutputDirectory("directory-of-0.3.0")
+            .withFindings(
+                Map.of(
+                    "attempt", new CampaignManifest.Finding("trial", severity, 0, 1, null, false)));
+
+    assertThat(
+            RecordedCampaigns.describeManifest(manifest)
+                .applyExclusions(List.of(manifest.campaignId()))
+                .unresolved())
+        .containsExactly(
+            new UnresolvedFinding(manifest.campaignId(), null, expectedExclusion, expectedLoss))
+        .allMatch(finding -> finding.excluded() == expectedExclusion);
   }
 
   /** The attempt's ID is {@code profile}, and it has one segment. */

@@ -122,7 +122,7 @@ public record AnswerCard(
     return "Campaign %s had %s on what may be the same system%s."
         .formatted(
             finding.campaignId(),
-            finding.fingerprint() == null ? "a loss or an unresolved round" : "an unresolved round",
+            finding.loss() ? "a loss" : "an unresolved round",
             finding.excluded() ? ", which --exclude sets aside" : "");
   }
 

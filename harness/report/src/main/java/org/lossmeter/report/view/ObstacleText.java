@@ -109,9 +109,12 @@ public record ObstacleText(ProfileView view) {
                 .filter(finding -> !finding.excluded())
                 .map(
                     finding ->
-                        "campaign %s, which this report omits and --exclude does not name, had an unresolved round %s"
+                        "campaign %s, which this report omits%s %s"
                             .formatted(
                                 finding.campaignId(),
+                                finding.loss()
+                                    ? ", lost acknowledged writes"
+                                    : " and --exclude does not name, had an unresolved round",
                                 finding.fingerprint() == null
                                     ? "with settings that it did not record"
                                     : "with these settings"))

@@ -165,7 +165,8 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
             .formatted(legacyId, legacyDirectory));
 
     readReport(5, "sunday", "--require=yes");
-    readReport(0, "sunday", "--require=yes", "--exclude=" + legacyId);
+    assertThat(readReport(5, "sunday", "--require=yes", "--exclude=" + legacyId).toString())
+        .contains("\"excluded\":false,\"loss\":true");
 
     FileUtils.copyDirectory(
         new File("src/test/resources/format-7-campaign"), legacyDirectory.toFile());
