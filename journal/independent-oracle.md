@@ -102,8 +102,7 @@ had an issued write that the tap never received. `TapServerTest` provokes the re
 | Option | Result |
 |---|---|
 | Excuse every reply beyond `tcpi_bytes_acked` after a reset | Rejected. It would also excuse a worker that closes with unread replies, for the time of a delayed ACK |
-| Read the socket's state after each reply | Not built. It costs a system call per write, and the reset can be deferred |
-| Excuse such a reply only if it is recorded as unanswered and its connection left a write unsent | Chosen. `late_acks` counts them. The two trials that ran with it had 638 and no violation |
+| Read the socket's state after each reply | [Chosen later](bugs/oracle-skips-late-acks.md). It costs a system call per write, and the reset can be deferred |
+| Excuse such a reply only if it is recorded as unanswered and its connection left a write unsent | Chosen at first, and removed because it relies on lossmeter's record. `late_acks` counted them. The two trials that ran with it had 638 and no violation |
 
-The rule is a bound, since the tap cannot see which side of the shutdown such a reply fell on. It errs towards a violation if only the
-FIN was waiting, or if a retry sends the unsent write later. The original 328 acks were not examined again.
+The original 328 acks were not examined again.

@@ -23,7 +23,7 @@ public final class CampaignCheck {
   private long readLossCount;
   private long losingRoundCount;
   private long promotionCount;
-  private long countedWriteCount;
+  private final CampaignSums sums = new CampaignSums();
 
   private CampaignCheck(CheckReport report, Launcher launcher) {
     this.report = report;
@@ -70,10 +70,10 @@ public final class CampaignCheck {
     if (valid) {
       new ClassificationCheck(attempt.wire(), new RecordedOutcomes(files), part)
           .checkOutcomes(/* retries= */ false);
-      countedWriteCount += result.requiredAt("/counts/issued").asLong();
     } else if (result.has("kept_rounds")) {
       checkKeptRounds(attempt, result, trueLoss, part);
     }
+    sums.addAttempt(result);
     promotionCount += attempt.periods().stream().filter(WritablePeriod::promoted).count();
     ReprocessingCheck.checkRecording(
         files, launcher, files.directory().resolve("reprocessed"), part);
@@ -109,7 +109,6 @@ public final class CampaignCheck {
                       "the kept rounds have %s=%d, expected %d"
                           .formatted(name, sumCounts(rounds, name), expected.countIdentities())));
     }
-    countedWriteCount += sumCounts(rounds, "issued");
     part.figures().put("kept_rounds", (long) rounds.size());
   }
 
@@ -122,10 +121,7 @@ public final class CampaignCheck {
 
   private void checkCounting(JsonNode totals) {
     long issuedCount = totals.at("/counts/issued").asLong();
-    report.expectTrue(
-        Promise.CONTINUATION,
-        issuedCount <= countedWriteCount,
-        "the campaign counts " + issuedCount + " writes, and its attempts " + countedWriteCount);
+    sums.checkTotals(totals, report);
     long failoverCount = totals.required("failovers").asLong();
     report.expectTrue(
         Promise.CONTINUATION,

@@ -158,7 +158,6 @@ public final class TrialChecker {
     report
         .figures()
         .put("ledger_stall_millis", result.at("/trial/load/ledger_stall_millis").asLong());
-    report.figures().put("late_acks", wire.lateAckCount);
     report.recordSize("sent", wire.sent);
     report.recordSize("acknowledged", wire.acknowledged);
     report.recordSize("unanswered", outcomes.getOutcome("unanswered"));

@@ -31,7 +31,6 @@ public final class WireHistory {
   final Map<String, IdentitySet> acknowledgedByNode = new TreeMap<>();
   final Map<Integer, String> workersByClient = new HashMap<>();
   final List<ConnectionRecord> connections;
-  long lateAckCount;
   private final List<ConnectionSummary> summaries;
   private @Nullable List<AckPeriod> ackPeriods;
 
@@ -69,29 +68,10 @@ public final class WireHistory {
                         namesByAddress.getOrDefault(record.node(), record.node()),
                         record.worker(),
                         record.ackPeriods(),
-                        record.ranges(),
-                        record.unconfirmedAcks())));
+                        record.ranges())));
       }
     }
-    WireHistory wire = new WireHistory(connections);
-    return files.hasFile("recording/SHA256SUMS")
-        ? wire.withoutLateAcks(new RecordedOutcomes(files).getOutcome("unanswered"))
-        : wire;
-  }
-
-  /** Returns this history without its {@link LateAcks} among {@code unanswered}. */
-  WireHistory withoutLateAcks(IdentitySet unanswered) {
-    IdentitySet lateAcks = LateAcks.findLateAcks(this, unanswered);
-    if (lateAcks.isEmpty()) {
-      return this;
-    }
-    WireHistory history =
-        new WireHistory(
-            connections.stream()
-                .map(connection -> LateAcks.removeAcks(connection, lateAcks))
-                .toList());
-    history.lateAckCount = lateAcks.countIdentities();
-    return history;
+    return new WireHistory(connections);
   }
 
   Stream<WriteRange> streamRanges() {

@@ -1,7 +1,6 @@
 package org.lossmeter.oracle.tap;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What the tap saw on one closed connection. A tap file holds one per line, as JSON. Times are
@@ -10,15 +9,9 @@ import java.util.Objects;
  * @param node the dialed node's name or, behind a router, the address that the server stated
  * @param worker identifies the client's process
  * @param ackPeriods when the acks that reached the client were forwarded
- * @param unconfirmedAcks the acks in {@code ranges} that the client's TCP had not acknowledged when
- *     it reset the connection
  */
 public record ConnectionRecord(
-    String node,
-    String worker,
-    List<AckPeriod> ackPeriods,
-    List<WriteRange> ranges,
-    List<WriteId> unconfirmedAcks) {
+    String node, String worker, List<AckPeriod> ackPeriods, List<WriteRange> ranges) {
   /** Reply ages are capped at this value. */
   public static final int MAX_REPLY_AGE_MILLIS = 500;
 
@@ -27,19 +20,6 @@ public record ConnectionRecord(
 
   /** Acks that are closer than this belong to one period. */
   public static final int MIN_ACK_GAP_MILLIS = 80;
-
-  public ConnectionRecord {
-    // Older tap files lack this property.
-    unconfirmedAcks = Objects.requireNonNullElse(unconfirmedAcks, List.of());
-  }
-
-  public ConnectionRecord(
-      String node, String worker, List<AckPeriod> ackPeriods, List<WriteRange> ranges) {
-    this(node, worker, ackPeriods, ranges, List.of());
-  }
-
-  /** The identity of one write. */
-  public record WriteId(int clientId, long sequence) {}
 
   /** A series of acks without a gap. */
   public record AckPeriod(long firstMillis, long lastMillis) {}

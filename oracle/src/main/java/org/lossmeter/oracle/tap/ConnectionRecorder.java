@@ -1,7 +1,6 @@
 package org.lossmeter.oracle.tap;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.oracle.tap.ConnectionRecord.AckPeriod;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
-import org.lossmeter.oracle.tap.ConnectionRecord.WriteId;
 import org.lossmeter.oracle.tap.ConnectionRecord.WriteRange;
 
 /**
@@ -28,8 +26,6 @@ final class ConnectionRecorder {
   private final Deque<Request> pendingRequests = new ArrayDeque<>();
   private final Deque<Exchange> recentExchanges = new ArrayDeque<>();
   private final Map<Integer, Deque<WriteRange>> rangesByClient = new TreeMap<>();
-  private final List<WriteId> unconfirmedAcks = new ArrayList<>();
-  private boolean repliesConfirmed = true;
   private long lastRequestMillis;
   private long replyMillis;
   private @Nullable String serverAddress;
@@ -67,19 +63,11 @@ final class ConnectionRecorder {
     this.replyMillis = replyMillis;
   }
 
-  /** The client's TCP has not acknowledged the replies that are recorded next. */
-  void endConfirmedReplies() {
-    repliesConfirmed = false;
-  }
-
   void recordReply(Reply reply) {
     Request request = pendingRequests.removeFirst();
     if (request.isWrite()) {
       recentExchanges.add(new Exchange(request, reply, replyMillis));
       if (reply == Reply.ACK) {
-        if (!repliesConfirmed) {
-          unconfirmedAcks.add(new WriteId(request.clientId(), request.sequence()));
-        }
         boolean continuesPeriod =
             !ackPeriods.isEmpty()
                 && replyMillis - ackPeriods.getLast().lastMillis()
@@ -95,10 +83,6 @@ final class ConnectionRecorder {
   boolean hasUnansweredWrite() {
     Request request = pendingRequests.peekFirst();
     return request != null && request.isWrite();
-  }
-
-  List<WriteId> listUnconfirmedAcks() {
-    return List.copyOf(unconfirmedAcks);
   }
 
   List<AckPeriod> listAckPeriods() {

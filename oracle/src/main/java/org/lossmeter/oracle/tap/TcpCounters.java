@@ -13,7 +13,10 @@ final class TcpCounters implements AutoCloseable {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
 
+  private static final int TCP_CLOSE = 7;
+
   // Offsets in struct tcp_info of linux/tcp.h.
+  private static final int STATE = 0;
   private static final int BYTES_ACKED = 120;
   private static final int BYTES_RECEIVED = 128;
   private static final int BYTES_SENT = 200;
@@ -41,6 +44,12 @@ final class TcpCounters implements AutoCloseable {
   long readTransmittedBytes() {
     ByteBuffer counters = readInfo();
     return counters.getLong(BYTES_SENT) - counters.getLong(BYTES_RETRANSMITTED);
+  }
+
+  /** Returns whether the connection has been reset with more than {@code byteCount} received. */
+  boolean isResetBeyond(long byteCount) {
+    ByteBuffer counters = readInfo();
+    return counters.get(STATE) == TCP_CLOSE && counters.getLong(BYTES_RECEIVED) > byteCount;
   }
 
   private ByteBuffer readInfo() {

@@ -36,6 +36,9 @@ final class Tunnel {
   private long replyByteCount;
   private boolean encrypted;
 
+  /** The stream offset of the first reply that the client's TCP refused with a reset. */
+  private long refusedOffset = Long.MAX_VALUE;
+
   Tunnel(EpollSocketChannel client, SocketChannel upstream, TapServer server) {
     this.server = server;
     this.client = client;
@@ -61,16 +64,15 @@ final class Tunnel {
 
   /**
    * A FIN acknowledges every byte that the client's socket accepted. A reset acknowledges nothing
-   * and discards unread bytes, so without a FIN the bytes transmitted until then count as
-   * unconfirmed.
+   * and discards unread bytes, so without a FIN every byte transmitted until then counts, up to
+   * {@code refusedOffset}.
    */
   private void finishRecord(String node, String worker) {
     try (counters) {
       boolean receivedFin = counters.readReceivedBytes() == requestByteCount + 1;
       decodeReplies(counters.readAcknowledgedBytes());
       if (!receivedFin) {
-        recorder.endConfirmedReplies();
-        decodeReplies(counters.readTransmittedBytes());
+        decodeReplies(Math.min(refusedOffset, counters.readTransmittedBytes()));
       }
     }
     // Deferred, so that no new socket reuses the descriptor while its events are still pending.
@@ -83,8 +85,7 @@ final class Tunnel {
               recorder.findServerAddress().orElse(node),
               worker,
               recorder.listAckPeriods(),
-              ranges,
-              recorder.listUnconfirmedAcks()));
+              ranges));
     }
   }
 
@@ -158,8 +159,14 @@ final class Tunnel {
       // An unpooled heap copy needs no release.
       ByteBuf copy = Unpooled.copiedBuffer(bytes);
       long nowMillis = System.currentTimeMillis();
+      long startOffset = replyByteCount;
       // The flush encrypts and counts the bytes.
       client.writeAndFlush(bytes.retain());
+      // While the tap lags, a client's FIN waits behind its requests. Its TCP then answers the next
+      // reply with a reset, which arrives within the write on loopback.
+      if (client.isOpen() && counters.isResetBeyond(requestByteCount)) {
+        refusedOffset = Math.min(refusedOffset, startOffset);
+      }
       unconfirmedChunks.add(new ReplyChunk(copy, replyByteCount, nowMillis));
     }
 

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import jdk.net.ExtendedSocketOptions;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -26,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.oracle.OracleJson;
 import org.lossmeter.oracle.tap.ConnectionRecord.Reply;
-import org.lossmeter.oracle.tap.ConnectionRecord.WriteId;
 import redis.clients.jedis.HostAndPort;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -94,6 +95,19 @@ class TapServerTest {
         .containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
   }
 
+  /** The reset precedes the delayed ACK, so the client's TCP confirms no reply. */
+  @Test
+  void countsDiscardedRepliesThatTheClientsTcpNeverConfirmed() throws IOException {
+    client.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
+    writeText(database, REPLIES);
+    while (client.getInputStream().available() < REPLIES.length()) {
+      Thread.onSpinWait();
+    }
+
+    assertThat(listReplies(closeClientAndReadRecord()))
+        .containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
+  }
+
   @RepeatedTest(20)
   void ignoresRepliesThatFollowTheClientsClose() throws IOException {
     writeText(database, REPLIES);
@@ -108,7 +122,42 @@ class TapServerTest {
 
   /** The client's FIN waits behind its unsent requests, so the tap's next reply gets a reset. */
   @Test
-  void confirmsNoAckThatALaggingTapSendsAfterTheClientsShutdown() throws IOException {
+  void ignoresOnlyTheRepliesThatALaggingTapSendsAfterTheClientsShutdown() throws IOException {
+    String earlierReplies = "+PONG\r\n:1\r\n";
+    writeText(database, earlierReplies);
+    await().until(() -> client.getInputStream().available() == earlierReplies.length());
+
+    ConnectionRecord connection =
+        endClientWhileTheTapLags(
+            ":2\r\n:3\r\n", channel -> channel.shutdownInput().shutdownOutput());
+
+    assertThat(listReplies(connection)).containsExactly(Reply.ACK, Reply.NONE, Reply.NONE);
+  }
+
+  /** This client also leaves requests unsent, and resets the connection. */
+  @Test
+  void countsRepliesThatTheClientOfALaggingTapDiscardsUnread() throws IOException {
+    writeText(database, REPLIES);
+    await().until(() -> client.getInputStream().available() == REPLIES.length());
+
+    ConnectionRecord connection = endClientWhileTheTapLags(":2\r\n", SocketChannel::close);
+
+    assertThat(listReplies(connection)).containsExactly(Reply.ACK, Reply.ERROR, Reply.NONE);
+  }
+
+  @Test
+  void readsEveryEarlierRequestBeforeAwaitPendingReadsReturns() throws IOException {
+    client.setTcpNoDelay(true);
+    for (long sequence = 4; sequence < 1000; sequence++) {
+      writeText(client, formatWrite(sequence));
+      tap.awaitPendingReads();
+      assertThat(tap.copyLastSequences()).containsEntry(7, sequence);
+    }
+  }
+
+  /** Blocks the tap while {@code replies} arrive and the client fills its send buffer. */
+  private ConnectionRecord endClientWhileTheTapLags(
+      String replies, ThrowingConsumer<SocketChannel> endClient) throws IOException {
     Socket laggingClient = client;
     Socket laggingDatabase = database;
     CompletableFuture<Void> blocked = new CompletableFuture<>();
@@ -124,7 +173,7 @@ class TapServerTest {
       writeText(client, formatWrite(1));
       client.close();
       blocked.join();
-      writeText(laggingDatabase, "+PONG\r\n:1\r\n:2\r\n:3\r\n");
+      writeText(laggingDatabase, replies);
       SocketChannel channel = laggingClient.getChannel();
       channel.configureBlocking(false);
       ByteBuffer request = ByteBuffer.allocate(64 << 20);
@@ -134,7 +183,7 @@ class TapServerTest {
       while (channel.write(request.slice(request.position(), 64 << 10)) > 0) {
         request.position(request.position() + (64 << 10));
       }
-      channel.shutdownInput().shutdownOutput();
+      endClient.accept(channel);
       released.complete(null);
       await()
           .until(
@@ -144,37 +193,7 @@ class TapServerTest {
     } finally {
       released.complete(null);
     }
-
-    ConnectionRecord connection =
-        OracleJson.MAPPER.readValue(Files.readAllLines(tapFile).get(1), ConnectionRecord.class);
-
-    assertThat(listReplies(connection)).containsExactly(Reply.ACK, Reply.ACK, Reply.ACK);
-    assertThat(connection.unconfirmedAcks())
-        .extracting(WriteId::sequence)
-        .containsExactly(1L, 2L, 3L);
-  }
-
-  @Test
-  void confirmsAcksThatPrecedeALaterRequest() throws IOException {
-    writeText(database, REPLIES);
-    await().until(() -> client.getInputStream().available() == REPLIES.length());
-    writeText(client, formatWrite(4));
-    expectText(database, formatWrite(4));
-
-    ConnectionRecord connection = closeClientAndReadRecord();
-
-    assertThat(listReplies(connection)).startsWith(Reply.ACK);
-    assertThat(connection.unconfirmedAcks()).isEmpty();
-  }
-
-  @Test
-  void readsEveryEarlierRequestBeforeAwaitPendingReadsReturns() throws IOException {
-    client.setTcpNoDelay(true);
-    for (long sequence = 4; sequence < 1000; sequence++) {
-      writeText(client, formatWrite(sequence));
-      tap.awaitPendingReads();
-      assertThat(tap.copyLastSequences()).containsEntry(7, sequence);
-    }
+    return OracleJson.MAPPER.readValue(Files.readAllLines(tapFile).get(1), ConnectionRecord.class);
   }
 
   /** Replaces {@code client} and {@code database} with the ends of a new tunnel. */
