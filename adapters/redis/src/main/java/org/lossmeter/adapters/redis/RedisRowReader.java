@@ -83,10 +83,15 @@ final class RedisRowReader implements RowReader {
         .runQuery(node, TIMEOUT, connector::scanKeys)
         .forEach(key -> pages.add(new Page(key, 0, firstPageRowCount, /* last= */ true)));
     int connectionCount = selectConnectionCount(node);
+    Deque<IOException> refusals = new ConcurrentLinkedDeque<>();
     ParallelReads.readPartitions(
         Stream.generate(sinks).limit(THREAD_COUNT).toList(),
         THREAD_COUNT,
-        sink -> connectAndRead(node, connectionCount, List.of(), pages, sink));
+        sink -> connectAndRead(node, connectionCount, List.of(), pages, sink, refusals));
+    // Any thread with a connection reads all remaining pages.
+    if (!pages.isEmpty()) {
+      throw refusals.getFirst();
+    }
   }
 
   /**
@@ -106,11 +111,16 @@ final class RedisRowReader implements RowReader {
   }
 
   /**
-   * Opens connections until there are {@code connectionCount} or the server refuses a further one,
-   * and then reads.
+   * Opens connections until there are {@code connectionCount} or the server refuses one, and then
+   * reads if there is any.
    */
   private void connectAndRead(
-      String node, int connectionCount, List<ListStream> streams, Deque<Page> pages, RowSink sink)
+      String node,
+      int connectionCount,
+      List<ListStream> streams,
+      Deque<Page> pages,
+      RowSink sink,
+      Deque<IOException> refusals)
       throws IOException {
     if (streams.size() < connectionCount && !pages.isEmpty()) {
       List<ListStream> extended = new ArrayList<>(streams);
@@ -120,14 +130,15 @@ final class RedisRowReader implements RowReader {
             TIMEOUT,
             socket -> {
               extended.add(new ListStream(socket));
-              connectAndRead(node, connectionCount, extended, pages, sink);
+              connectAndRead(node, connectionCount, extended, pages, sink, refusals);
             });
         return;
       } catch (IOException e) {
         // A failure after the login may have dropped pages.
-        if (streams.isEmpty() || extended.size() > streams.size()) {
+        if (extended.size() > streams.size()) {
           throw e;
         }
+        refusals.add(e);
       }
     }
     if (!streams.isEmpty()) {

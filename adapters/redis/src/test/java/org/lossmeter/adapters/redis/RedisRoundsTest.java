@@ -2,6 +2,7 @@ package org.lossmeter.adapters.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -10,6 +11,8 @@ import static org.lossmeter.adapters.testkit.ServerCluster.TIMEOUT;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -60,8 +63,87 @@ class RedisRoundsTest {
       throws IOException {
     cluster.startCluster(
         directory, "valkey", "database.settings={maxclients: %d}".formatted(maxClients));
-    String attemptId = cluster.getContext().plan().attemptId();
     RedisConnector connector = new RedisConnector(cluster.getContext());
+    IdentitySet expected = createLists(connector);
+    RowCollector rows = new RowCollector(cluster.getContext().plan().attemptId());
+
+    try (RowReader reader = cluster.createRowReader()) {
+      reader.readState(NODE_1, rows::createSink);
+    }
+
+    assertThat(rows.finish())
+        .isEqualTo(
+            new RowScan(expected, new IdentitySet(), List.of(), 0, expected.getCardinality()));
+    assertThat(connector.queryInfo(NODE_1).getText("rejected_connections")).isEqualTo("0");
+  }
+
+  /** The slots vanish after the reader has counted them, so at least one thread gets none. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void readsOverTheConnectionsThatTheServerStillAccepts(int freeSlotCount, @TempDir Path directory)
+      throws IOException {
+    cluster.startCluster(directory, "valkey");
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    IdentitySet expected = createLists(connector);
+    RowCollector rows = new RowCollector(cluster.getContext().plan().attemptId());
+    AtomicBoolean limited = new AtomicBoolean();
+
+    try (RowReader reader = cluster.createRowReader()) {
+      reader.readState(
+          NODE_1,
+          () -> {
+            if (!limited.getAndSet(true)) {
+              Uncheck.run(() -> limitFreeSlots(connector, freeSlotCount));
+            }
+            return rows.createSink();
+          });
+    }
+
+    assertThat(rows.finish())
+        .isEqualTo(
+            new RowScan(expected, new IdentitySet(), List.of(), 0, expected.getCardinality()));
+  }
+
+  @Test
+  void readWithoutAnyConnectionFails(@TempDir Path directory) throws IOException {
+    cluster.startCluster(directory, "valkey");
+    createLists(new RedisConnector(cluster.getContext()));
+    RowCollector rows = new RowCollector(cluster.getContext().plan().attemptId());
+    AtomicBoolean killed = new AtomicBoolean();
+
+    try (RowReader reader = cluster.createRowReader()) {
+      assertThatIOException()
+          .isThrownBy(
+              () ->
+                  reader.readState(
+                      NODE_1,
+                      () -> {
+                        if (!killed.getAndSet(true)) {
+                          cluster.killNode(NODE_1);
+                        }
+                        return rows.createSink();
+                      }));
+    }
+  }
+
+  /** The slot of this call's own connection is among the free ones. */
+  private static void limitFreeSlots(RedisConnector connector, int freeSlotCount)
+      throws IOException {
+    connector.runQuery(
+        NODE_1,
+        TIMEOUT,
+        jedis -> {
+          long usedCount =
+              ServerInfo.parseReply(jedis.info("clients")).getNumber("connected_clients") - 1;
+          long replicaCount =
+              ServerInfo.parseReply(jedis.info("replication")).getNumber("connected_slaves");
+          return jedis.configSet(
+              "maxclients", Long.toString(usedCount + replicaCount + freeSlotCount));
+        });
+  }
+
+  private IdentitySet createLists(RedisConnector connector) throws IOException {
+    String attemptId = cluster.getContext().plan().attemptId();
     IdentitySet expected = new IdentitySet();
     for (int length : List.of(1, 41, 42, 43, 84, 85, 513, 21_504, 100_000)) {
       byte[] key = ("a:" + length).getBytes(UTF_8);
@@ -75,16 +157,7 @@ class RedisRoundsTest {
       connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.rpush(listKey, values));
       expected.add(length, 1, length);
     }
-    RowCollector rows = new RowCollector(attemptId);
-
-    try (RowReader reader = cluster.createRowReader()) {
-      reader.readState(NODE_1, rows::createSink);
-    }
-
-    assertThat(rows.finish())
-        .isEqualTo(
-            new RowScan(expected, new IdentitySet(), List.of(), 0, expected.getCardinality()));
-    assertThat(connector.queryInfo(NODE_1).getText("rejected_connections")).isEqualTo("0");
+    return expected;
   }
 
   @ParameterizedTest
