@@ -1,6 +1,5 @@
 package org.lossmeter.adapters.mysql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.DatabaseLogin;
-import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Endpoint;
 
@@ -40,10 +38,10 @@ class AttachedCascadeTest {
         "START REPLICA");
     DatabaseLogin login = MysqlStatements.getLogin(cluster);
 
-    runWithRetries(
-        () ->
-            assertThatThrownBy(() -> cluster.attachCluster(login))
-                .isInstanceOf(PermanentSetupException.class)
-                .hasMessageContaining("database-2 has a replica of its own"));
+    String query =
+        "SELECT COUNT(*) FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%'";
+    MysqlStatements.waitUntil(() -> !MysqlStatements.queryText(cluster, NODE_2, query).equals("0"));
+
+    cluster.awaitAttachRefusal("database-2 has a replica of its own", login);
   }
 }

@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
+import static org.lossmeter.adapters.mysql.MysqlStatements.waitUntil;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
@@ -87,13 +88,11 @@ class AttachedSetupTest {
     runWithRetries(
         () -> executeStatements(NODE_3, "SET sql_log_bin = 0", "ALTER TABLE orders ADD token INT"));
     executeStatements(NODE_1, "ALTER TABLE orders ADD token INT COMMENT 'hunter2'");
-    runWithRetries(
-        () ->
-            assertThatThrownBy(this::attachCluster)
-                .isInstanceOf(PermanentSetupException.class)
-                .hasMessageContaining(
-                    "database-3: not replicating. The applier stopped with error 1060")
-                .hasMessageNotContaining("hunter2"));
+    waitUntil(() -> queryApplierError(NODE_3).equals("1060"));
+    assertThatThrownBy(this::attachCluster)
+        .isInstanceOf(PermanentSetupException.class)
+        .hasMessageContaining("database-3: not replicating. The applier stopped with error 1060")
+        .hasMessageNotContaining("hunter2");
   }
 
   @ParameterizedTest
@@ -146,11 +145,16 @@ class AttachedSetupTest {
     executeStatements(NODE_1, "SET GLOBAL max_join_size = 10");
     executeStatements(NODE_3, "STOP REPLICA", "START REPLICA");
 
-    runWithRetries(
+    waitUntil(
         () ->
-            assertThatThrownBy(this::attachCluster)
-                .isInstanceOf(PermanentSetupException.class)
-                .hasMessageContainingAll(NODE_3, "MAX_JOIN_SIZE"));
+            !MysqlStatements.runQuery(
+                    cluster,
+                    NODE_3,
+                    session -> session.queryRow("SHOW REPLICA STATUS").getText("Last_IO_Errno"))
+                .equals("0"));
+
+    assertThat(cluster.awaitAttachRefusal("MAX_JOIN_SIZE", getLogin()))
+        .hasMessageContaining(NODE_3);
   }
 
   @Test
@@ -165,10 +169,8 @@ class AttachedSetupTest {
     executeStatements(
         NODE_1, "CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES (7)");
     for (String replica : List.of(NODE_2, NODE_3)) {
-      runWithRetries(
-          () ->
-              assertThat(MysqlStatements.queryText(cluster, replica, "SELECT id FROM orders"))
-                  .isEqualTo("7"));
+      waitUntil(
+          () -> "7".equals(MysqlStatements.queryText(cluster, replica, "SELECT id FROM orders")));
     }
   }
 
@@ -194,12 +196,12 @@ class AttachedSetupTest {
         "INSERT INTO " + TABLE + " (probe_key, probe_value) VALUES ('k', 'v')",
         "UPDATE " + TABLE + "_accounts SET balance = 1");
 
-    runWithRetries(
+    waitUntil(
         () ->
-            assertThat(
+            "10"
+                .equals(
                     MysqlStatements.queryText(
-                        cluster, NODE_3, "SELECT SUM(balance) FROM " + TABLE + "_accounts"))
-                .isEqualTo("10"));
+                        cluster, NODE_3, "SELECT SUM(balance) FROM " + TABLE + "_accounts")));
   }
 
   /** Returns an account that has only the grants of 0.2.0. */
@@ -256,11 +258,7 @@ class AttachedSetupTest {
       throws IOException {
     DatabaseLogin login = startClusterWithRestrictedApplier(directory);
 
-    runWithRetries(
-        () ->
-            assertThatThrownBy(() -> cluster.attachCluster(login))
-                .isInstanceOf(PermanentSetupException.class)
-                .hasMessageContaining("SELECT ON performance_schema.replication_applier_conf"));
+    cluster.awaitAttachRefusal("SELECT ON performance_schema.replication_applier_conf", login);
 
     assertThat(hasProbeTable(NODE_1)).isFalse();
     assertThat(queryApplierError(NODE_3)).isEqualTo("0");
@@ -358,15 +356,13 @@ class AttachedSetupTest {
 
   private void awaitReceiver() throws IOException {
     String committed = MysqlStatements.queryText(cluster, NODE_1, "SELECT @@gtid_binlog_pos");
-    runWithRetries(
+    waitUntil(
         () ->
-            assertThat(
-                    MysqlStatements.runQuery(
-                            cluster,
-                            NODE_2,
-                            session -> session.queryRow("SHOW ALL REPLICAS STATUS"))
-                        .values())
-                .containsEntry("Gtid_IO_Pos", committed));
+            committed.equals(
+                MysqlStatements.runQuery(
+                        cluster, NODE_2, session -> session.queryRow("SHOW ALL REPLICAS STATUS"))
+                    .values()
+                    .get("Gtid_IO_Pos")));
   }
 
   private void checkRefusal(String expectedMessage, String change, String undo, String... overrides)

@@ -1,9 +1,8 @@
 package org.lossmeter.adapters.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
+import static org.lossmeter.adapters.mysql.MysqlStatements.waitUntil;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
@@ -53,8 +52,7 @@ class ConnectionReserveTest {
       for (int index = 0; index < 4; index++) {
         load.sendWrite(NODE_1, "abandoned" + index);
       }
-      runWithRetries(
-          () -> assertThat(SemiSyncStatus.queryStatus(primary).waitingSessionCount()).isPositive());
+      waitUntil(() -> SemiSyncStatus.queryStatus(primary).waitingSessionCount() > 0);
 
       RecordingListener reconnected = load.sendWrite(NODE_1, "reconnected");
 
@@ -78,10 +76,7 @@ class ConnectionReserveTest {
 
       MysqlStatements.executeStatements(cluster, NODE_1, limitSql);
 
-      runWithRetries(
-          () ->
-              assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
-                  .hasCauseInstanceOf(ConnectionLimitException.class));
+      awaitLimitRefusal(load);
     }
   }
 
@@ -163,7 +158,7 @@ class ConnectionReserveTest {
       }
       String runningQuery =
           "SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'";
-      runWithRetries(() -> assertThat(primary.queryText(runningQuery)).isEqualTo("20"));
+      waitUntil(() -> "20".equals(primary.queryText(runningQuery)));
       Future<?> unused = clients.submit(() -> catchThrowable(hungCanceller::cancelStatement));
       handshakeStarted.await();
 
@@ -177,7 +172,7 @@ class ConnectionReserveTest {
         failureCount += cancel.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS) == null ? 0 : 1;
       }
       assertThat(failureCount).isOne();
-      runWithRetries(() -> assertThat(primary.queryText(runningQuery)).isEqualTo("1"));
+      waitUntil(() -> "1".equals(primary.queryText(runningQuery)));
     } finally {
       testEnded.complete(null);
       for (Connection connection : connections) {
@@ -200,7 +195,7 @@ class ConnectionReserveTest {
       load.sendWrite(NODE_1, "abandoned");
       String stalledQuery =
           "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'INSERT%' AND time > 1";
-      runWithRetries(() -> assertThat(primary.queryText(stalledQuery)).isEqualTo("1"));
+      waitUntil(() -> "1".equals(primary.queryText(stalledQuery)));
       load.sendWrite(NODE_1, "simultaneous");
       assertThat(load.requiresSequentialReconnect()).isFalse();
 
@@ -224,8 +219,7 @@ class ConnectionReserveTest {
       for (int index = 0; index < 4; index++) {
         load.sendWrite(NODE_1, "abandoned" + index);
       }
-      runWithRetries(
-          () -> assertThat(SemiSyncStatus.queryStatus(primary).waitingSessionCount()).isPositive());
+      waitUntil(() -> SemiSyncStatus.queryStatus(primary).waitingSessionCount() > 0);
       RecordingListener throttled = load.sendWrite(NODE_1, "throttled");
       assertThat(load.requiresSequentialReconnect()).isTrue();
 
@@ -233,19 +227,23 @@ class ConnectionReserveTest {
         String value = "reconnected" + index;
         Throwable unused = catchThrowable(() -> load.sendWrite(NODE_1, value));
       }
-      runWithRetries(
-          () -> assertThat(ConnectionReserve.countConnections(primary)).isLessThanOrEqualTo(25));
+      waitUntil(() -> ConnectionReserve.countConnections(primary) <= 25);
 
       primary.executeStatement("SET GLOBAL max_connections = 26");
-      runWithRetries(
-          () ->
-              assertThatThrownBy(() -> load.sendWrite(NODE_1, "refused"))
-                  .hasCauseInstanceOf(ConnectionLimitException.class));
+      awaitLimitRefusal(load);
 
       primary.executeStatement("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
       assertThat(awaitReply(throttled)).isEqualTo("ACKNOWLEDGED");
       assertThat(awaitReply(load.sendWrite(NODE_1, "async"))).isEqualTo("ACKNOWLEDGED");
       assertThat(load.requiresSequentialReconnect()).isFalse();
     }
+  }
+
+  private static void awaitLimitRefusal(LoadSession load) {
+    waitUntil(
+        () -> {
+          Throwable failure = catchThrowable(() -> load.sendWrite(NODE_1, "refused"));
+          return failure != null && failure.getCause() instanceof ConnectionLimitException;
+        });
   }
 }

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -37,17 +38,17 @@ class HandshakeLimiterTest {
         .isInstanceOf(SQLTimeoutException.class);
 
     limiter.endHandshake(id, false);
-    MysqlStatements.runWithRetries(
-        () -> limiter.startHandshake(1, Duration.ofSeconds(2), this::connectProbe));
+    assertThat(limiter.startHandshake(1, Duration.ofSeconds(2), this::connectProbe))
+        .isNotEqualTo(id);
   }
 
   @Test
   void pendingHandshakeDelaysNoOtherIfTheServerCannotBlockTheHost() throws SQLException {
     HandshakeLimiter limiter = new HandshakeLimiter(session -> false);
-    limiter.startHandshake(1, Duration.ZERO, this::connectProbe);
+    long id = limiter.startHandshake(1, Duration.ZERO, this::connectProbe);
 
-    MysqlStatements.runWithRetries(
-        () -> limiter.startHandshake(1, Duration.ofSeconds(2), this::connectProbe));
+    assertThat(limiter.startHandshake(1, Duration.ofSeconds(2), this::connectProbe))
+        .isNotEqualTo(id);
   }
 
   @Test
@@ -62,9 +63,9 @@ class HandshakeLimiterTest {
           }
           return connectProbe();
         };
-    limiter.startHandshake(1, Duration.ZERO, probe);
+    long id = limiter.startHandshake(1, Duration.ZERO, probe);
 
-    MysqlStatements.runWithRetries(() -> limiter.startHandshake(1, Duration.ofSeconds(2), probe));
+    assertThat(limiter.startHandshake(1, Duration.ofSeconds(2), probe)).isNotEqualTo(id);
     testEnd.release();
   }
 

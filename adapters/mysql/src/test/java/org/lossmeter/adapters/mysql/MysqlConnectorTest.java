@@ -3,6 +3,7 @@ package org.lossmeter.adapters.mysql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.github.shyiko.mysql.binlog.network.protocol.PacketChannel;
 import com.github.shyiko.mysql.binlog.network.protocol.command.ByteArrayCommand;
@@ -22,6 +23,7 @@ import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdapterContext;
@@ -51,10 +53,13 @@ class MysqlConnectorTest {
       assertThat(handshakeCount).isBetween(1, MAX_CONNECT_ERRORS / 3);
     }
 
-    MysqlStatements.runWithRetries(
+    // The limiter first has to notice that the pending handshakes have ended.
+    MysqlStatements.waitUntil(
         () ->
-            assertThatThrownBy(() -> connector.openConnection("database-1", Duration.ofSeconds(1)))
-                .hasRootCauseInstanceOf(ConnectException.class));
+            Throwables.getRootCause(
+                    catchThrowable(
+                        () -> connector.openConnection("database-1", Duration.ofSeconds(1))))
+                instanceof ConnectException);
   }
 
   /** After a host's reset, earlier connections get neither a greeting nor a close. */

@@ -80,8 +80,7 @@ class MysqlDurabilityTest {
     MysqlStatements.failOver(cluster, 2, NODE_2, NODE_3);
     MysqlStatements.insertProbe(cluster, NODE_2, 3);
 
-    MysqlStatements.runWithRetries(
-        () -> assertThat(admin.getStatus(NODE_3).applied().term()).isEqualTo(2));
+    MysqlStatements.waitUntil(() -> admin.getStatus(NODE_3).applied().term() == 2);
   }
 
   private long queryStatus(String node, String variable) throws IOException {

@@ -41,9 +41,8 @@ class MysqlNodeUsageTest {
         ClusterObserver observer = adapter.createClusterObserver(context)) {
       otherClient.runQuery(NODE_2, TIMEOUT, session -> session.queryText("SELECT 1"));
       // The check's polls have ended, but the server closes their session asynchronously.
-      MysqlStatements.runWithRetries(
-          () ->
-              assertThat(usage.hasRecentActivity(context, NODE_2, Duration.ofHours(1))).isFalse());
+      MysqlStatements.waitUntil(
+          () -> !usage.hasRecentActivity(context, NODE_2, Duration.ofHours(1)));
 
       observer.getStatus(NODE_2);
       assertThat(usage.hasRecentActivity(context, NODE_2, TIMEOUT)).isTrue();

@@ -63,12 +63,11 @@ class MysqlRoundsTest {
       MysqlStatements.executeStatements(cluster, replica, "STOP REPLICA");
     }
     RecordingListener reply = cluster.sendWrite(NODE_1, "a waiting commit");
-    MysqlStatements.runWithRetries(
+    MysqlStatements.waitUntil(
         () ->
-            assertThat(
-                    MysqlStatements.runQuery(cluster, NODE_1, SemiSyncStatus::queryStatus)
-                        .waitingSessionCount())
-                .isOne());
+            MysqlStatements.runQuery(cluster, NODE_1, SemiSyncStatus::queryStatus)
+                    .waitingSessionCount()
+                == 1);
 
     cluster.restoreNode(NODE_2, NODE_1, RowReader.NO_CURSOR);
 
@@ -125,20 +124,17 @@ class MysqlRoundsTest {
     MysqlStatements.awaitRowCount(cluster, NODE_1, 2);
     Flavor flavor = new MariadbFlavor();
 
-    MysqlStatements.runWithRetries(
-        () -> {
-          boolean applied =
-              MysqlStatements.runQuery(
-                  cluster,
-                  NODE_1,
-                  session -> {
-                    Map<String, String> status =
-                        new HashMap<>(flavor.queryChannels(session).get(0).values());
-                    status.put("Read_Master_Log_Pos", Integer.toString(Integer.MAX_VALUE));
-                    return flavor.isRelayLogApplied(session, new SqlRow(status));
-                  });
-          assertThat(applied).isTrue();
-        });
+    MysqlStatements.waitUntil(
+        () ->
+            MysqlStatements.runQuery(
+                cluster,
+                NODE_1,
+                session -> {
+                  Map<String, String> status =
+                      new HashMap<>(flavor.queryChannels(session).get(0).values());
+                  status.put("Read_Master_Log_Pos", Integer.toString(Integer.MAX_VALUE));
+                  return flavor.isRelayLogApplied(session, new SqlRow(status));
+                }));
   }
 
   /** Sends a write and waits until it is in the binary log of {@code node}. */
@@ -146,10 +142,8 @@ class MysqlRoundsTest {
     String query = "SELECT @@gtid_binlog_pos";
     String previousPosition = MysqlStatements.queryText(cluster, node, query);
     RecordingListener reply = cluster.sendWrite(node, value);
-    MysqlStatements.runWithRetries(
-        () ->
-            assertThat(MysqlStatements.queryText(cluster, node, query))
-                .isNotEqualTo(previousPosition));
+    MysqlStatements.waitUntil(
+        () -> !previousPosition.equals(MysqlStatements.queryText(cluster, node, query)));
     return reply;
   }
 }

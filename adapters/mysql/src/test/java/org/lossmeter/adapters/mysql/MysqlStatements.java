@@ -1,14 +1,13 @@
 package org.lossmeter.adapters.mysql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.awaitility.core.ThrowingRunnable;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.DatabaseLogin;
@@ -37,6 +36,10 @@ final class MysqlStatements {
       UPDATE mysql.global_priv SET priv = JSON_SET(priv, '$.access', 31 | 1 << 8 | 3 << 19 | 1 << 38)
       WHERE host = '%' AND user = 'attached'
       """;
+
+  interface Action {
+    void run() throws Exception;
+  }
 
   private MysqlStatements() {}
 
@@ -94,12 +97,21 @@ final class MysqlStatements {
     return login;
   }
 
-  /** Repeats {@code action} while it throws an {@link IOException} or fails an assertion. */
-  static void runWithRetries(ThrowingRunnable action) {
+  /** Repeats {@code action} while it throws an {@link IOException}. An assertion fails at once. */
+  static void runWithRetries(Action action) {
+    waitUntil(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  /** Polls a state that the servers reach by themselves, also through an {@link IOException}. */
+  static void waitUntil(Callable<Boolean> condition) {
     await()
         .atMost(ServerCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(IOException.class)
-        .untilAsserted(action);
+        .until(condition);
   }
 
   /** Inserts the probe of client 1 with {@code sequence}. */
@@ -126,9 +138,7 @@ final class MysqlStatements {
 
   static void awaitRowCount(ServerCluster cluster, String node, int expectedCount) {
     String query = "SELECT COUNT(*) FROM " + getTableName(cluster);
-    runWithRetries(
-        () ->
-            assertThat(queryText(cluster, node, query)).isEqualTo(Integer.toString(expectedCount)));
+    waitUntil(() -> Integer.toString(expectedCount).equals(queryText(cluster, node, query)));
   }
 
   /** Does what the built-in manager does after the loss of the primary. */

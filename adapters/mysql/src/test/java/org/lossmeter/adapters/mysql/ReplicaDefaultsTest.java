@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lossmeter.adapters.mysql.MysqlStatements.executeStatements;
 import static org.lossmeter.adapters.mysql.MysqlStatements.queryText;
 import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
+import static org.lossmeter.adapters.mysql.MysqlStatements.waitUntil;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_3;
@@ -41,7 +42,7 @@ class ReplicaDefaultsTest {
 
     String table = AccountTable.forAttempt("0123456789abcdef").name();
     String query = "SELECT COUNT(*) FROM " + table;
-    runWithRetries(() -> assertThat(queryText(cluster, NODE_3, query)).isEqualTo("10"));
+    waitUntil(() -> "10".equals(queryText(cluster, NODE_3, query)));
     assertThat(queryEngine(NODE_3, table)).isEqualTo("InnoDB");
   }
 

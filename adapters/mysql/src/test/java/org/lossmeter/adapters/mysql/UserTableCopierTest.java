@@ -185,10 +185,10 @@ class UserTableCopierTest {
       }
       String query =
           "SELECT COUNT(*) FROM information_schema.processlist WHERE info LIKE 'UPDATE orders%'";
-      MysqlStatements.runWithRetries(
+      MysqlStatements.waitUntil(
           () ->
-              assertThat(MysqlStatements.queryText(cluster, NODE_1, query))
-                  .isEqualTo(Integer.toString(WRITER_COUNT)));
+              Integer.toString(WRITER_COUNT)
+                  .equals(MysqlStatements.queryText(cluster, NODE_1, query)));
       List<Long> sequences = new CopyOnWriteArrayList<>();
 
       MysqlStatements.runWithRetries(() -> createCopier().copyTables(session -> "GTIDs"));

@@ -114,10 +114,9 @@ class AttachedClusterCheckTest {
 
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                cluster.assertAttachRefused(
-                    "database-2 has a replica of its own", login, "load.clients=4"));
+        .until(() -> !queryText(NODE_2, "SELECT count(*) FROM pg_stat_replication").equals("0"));
+
+    cluster.awaitAttachRefusal("database-2 has a replica of its own", login, "load.clients=4");
   }
 
   @Test
@@ -217,9 +216,13 @@ class AttachedClusterCheckTest {
   }
 
   private String queryText(String sql) throws IOException {
+    return queryText(NODE_1, sql);
+  }
+
+  private String queryText(String node, String sql) throws IOException {
     try (SqlSessionPool pool =
         new SqlSessionPool(PostgresqlConnector.forAdministration(cluster.getContext()))) {
-      return pool.runQuery(NODE_1, TIMEOUT, session -> session.queryText(sql));
+      return pool.runQuery(node, TIMEOUT, session -> session.queryText(sql));
     }
   }
 }

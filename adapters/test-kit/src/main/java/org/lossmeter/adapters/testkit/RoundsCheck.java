@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.awaitility.core.ThrowingRunnable;
+import org.apache.commons.io.function.IORunnable;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.Capability;
 import org.lossmeter.adapter.ClusterAdmin;
@@ -150,8 +150,15 @@ public final class RoundsCheck {
         .isEqualTo(reader.isLogReadable());
   }
 
-  private static void runWithRetries(ThrowingRunnable operation) {
-    await().atMost(TIMEOUT).ignoreException(IOException.class).untilAsserted(operation);
+  private static void runWithRetries(IORunnable operation) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .until(
+            () -> {
+              operation.run();
+              return true;
+            });
   }
 
   private void writeProbes(String node, int clientId, long first, long last) {

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 import static org.awaitility.Awaitility.await;
@@ -240,6 +241,25 @@ public final class ServerCluster implements AfterEachCallback {
     assertThatThrownBy(() -> attachCluster(login, overrides))
         .isInstanceOf(PermanentSetupException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  /**
+   * Like {@link #assertAttachRefused}, for a cluster whose replicas may still be connecting. Any
+   * other {@link IOException} repeats the attach, and a successful attach fails at once.
+   */
+  public PermanentSetupException awaitAttachRefusal(
+      String expectedMessage, DatabaseLogin login, String... overrides) {
+    return (PermanentSetupException)
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    assertThatIOException()
+                        .isThrownBy(() -> attachCluster(login, overrides))
+                        .actual(),
+                failure ->
+                    failure instanceof PermanentSetupException
+                        && String.valueOf(failure.getMessage()).contains(expectedMessage));
   }
 
   public ClusterAdmin getAdmin() {

@@ -100,10 +100,12 @@ class ServerVersionTest {
     cluster.startNode(NODE_1);
 
     // The first read fails on a pooled connection to the killed process.
-    await()
-        .atMost(ServerCluster.TIMEOUT)
-        .ignoreException(IOException.class)
-        .untilAsserted(() -> assertThat(cluster.readValues(NODE_1)).isEmpty());
+    assertThat(
+            await()
+                .atMost(ServerCluster.TIMEOUT)
+                .ignoreException(IOException.class)
+                .until(() -> cluster.readValues(NODE_1), values -> true))
+        .isEmpty();
   }
 
   private Path selectOldestVersion(String type) throws IOException {
