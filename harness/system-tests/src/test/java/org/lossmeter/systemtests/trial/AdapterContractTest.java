@@ -35,9 +35,11 @@ class AdapterContractTest {
 
   @ParameterizedTest
   @MethodSource(TYPES)
-  void asyncLosesWritesWhenALaggingReplicaIsPromoted(String type) throws IOException {
-    createContract(type).checkAsyncLosesWrites(directory);
-    assertProcessIdentities(directory.resolve("trial"));
+  void asyncLosesWritesWhenALaggingReplicaIsPromoted(
+      String type, @TempDir(factory = DiskDirectoryFactory.class) Path diskDirectory)
+      throws IOException {
+    createContract(type).checkAsyncLosesWrites(diskDirectory);
+    assertProcessIdentities(diskDirectory.resolve("trial"));
   }
 
   @ParameterizedTest

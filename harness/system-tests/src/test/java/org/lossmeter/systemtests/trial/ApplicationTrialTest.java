@@ -85,6 +85,34 @@ class ApplicationTrialTest {
     }
   }
 
+  /** The rates leave a slow disk time for the fsyncs of each transaction. */
+  @Test
+  void perlApplicationIsRewoundUnderDurableSettings(
+      @TempDir(factory = DiskDirectoryFactory.class) Path diskDirectory) throws IOException {
+    AdapterContractTest.assumeInstalled("mariadb");
+    directory = diskDirectory;
+    writeLocalConfiguration();
+    try (RunningTrial trial =
+        startTrial(
+            "mariadb",
+            "perl-payments",
+            "fault.count=2",
+            "database.nodes=2",
+            "failover.require_quorum=false",
+            "load.clients=2",
+            "load.rate=10",
+            "load.application_rate=10",
+            "replication.ack_point=fsync",
+            "database.settings.sync_binlog=1",
+            "database.settings.innodb_flush_log_at_trx_commit=1")) {
+      JsonNode result = trial.awaitResult(3);
+
+      assertThat(result.at("/rounds/1/new_primary").asText()).isEqualTo("database-1");
+      assertThat(result.get("anomalies")).isEmpty();
+      assertSameLostWrites(trial, result);
+    }
+  }
+
   @Test
   @Tag("postgresql")
   void pythonApplicationFindsTheSameLostWrites() throws IOException {
