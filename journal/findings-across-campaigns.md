@@ -25,6 +25,15 @@ A manifest has two effects, and they have different scopes.
 | Where are unresolved rounds stored? | In `known_losses`, with a flag | Programs that read that field would report losses that never happened |
 | What about an unresolved round of 0.4.0, which has no fingerprint? | Match it by the profile's name | A renamed profile would get a `yes`. It matches every system, and can be excluded |
 
+## Check on real processes
+
+An independent model ran these on `779ac274`, on two cores:
+
+- 54 sequences of `benchmarks/operator_sequences.py`, with 94 clean campaigns, gave no `yes`. They cover a loss and an unresolved round, with and without an inventory. Two began with eight further campaigns.
+  Eight ran through the script itself, and the others on its snapshots. In each of the four setups, other settings got their `yes`, and so did the system once its finding was forgotten.
+- The nine testers' scripts on answers were right, and so were their controls.
+- On MySQL, a stall of 31 s before the fault left a downtime of 3.53 s, and `compare` listed only the settings that had changed. Each of those two campaigns had one round.
+
 ## Limits
 
 Two accounts or machines without a common agent share no finding. A round that a killed local coordinator had not yet copied from its agent counts only

@@ -315,3 +315,34 @@ An independent model found these replacements of [06120bb7](repeat-instead-of-ex
 | `MachineScenarioTest.attemptIsDatedFromItsEarliestMachineFailure` | Partly restored. It also requires that no round is kept, and the old input runs again as `attemptIsDatedFromASilentMachineThatBlocksItsFailover`. Its mutant still fails the assertion on the date, not `LOST_MACHINE_COSTS_ONLY_A_RERUN`. That invariant needs a finished round that the silence left unresolved, but such a round now waits until the machine replies or is lost, so the old input never reaches round 2. With the mutant, one seed each of 103 combinations of preset, machine and stage broke no invariant, which is no proof that none can |
 | `MachineScenarioTest.replicationCheckThatAPausedMachineFailsIsRepeated` | The same input. It expected `restore_failed` with an excuse, and the check is now repeated, so it expects the next round |
 | `PublishedFindingsTest.machineFailureThatOnlyAReplacementSeesExplainsNoFailedRestore` | Inverted: the old test asserted [the bug](bugs/later-reboot-excuses-failed-restore.md) |
+
+## The last check since 7df02d76
+
+A model that wrote none of these changes compared them with their predecessors.
+
+| Test | Verdict |
+|---|---|
+| `FleetSimulationTest` | Restored. Its baseline had lost four machines, which allowed failures to cost 43% against the whole fleet. Fleets of 85 and 110 machines are now compared with themselves, and took 1.005 and 1.004 times as long. The case of 100 remains, because no schedule fits it into three waves. Each baseline must use every machine |
+| `SetupLimitTest` | Not restored: the limit of 3 starting ledger nodes per machine was raised on purpose, with the [design](density.md). The test allowed 8, and now requires at most 7, and exactly 5 beside a running trial. [Seven per agent](ledger-hosts.md) had started on a third of a core without an invalid attempt |
+| `PowerCutTest` | Restored. `openFileWhoseRenameIsUncommittedLeavesTheOldFile` cuts the power without the added `sync .` |
+| `MainTest.estimatesTrialWithoutRunningIt` | Restored. The old input of 30 s runs again, with the 3,350 writes that its whole round needs |
+| `attemptIsDatedFromItsEarliestMachineFailure` | As strict. Its runs still check every invariant, and it asserts the date and the kept rounds directly, where the old test asserted nothing itself. The mutant and the old input remain |
+| `benchmarks/pasted_fixes.py`, read only | As strict for its remaining cases. `redis-blank-primary` is rightly gone, because the report no longer prints settings that would fix it. The script puts "on the primary only" into every server's file, and relies on the trial to clear that flag, so it does not check the order of the printed steps |
+| `LocalConfigurationTest.existingFileIsAnOutputOnlyIfItKeepsChangingUnderLoad` (0b09fff8) | It only required that the current content is not in the version. It now requires the content from before the run |
+| `ApplicationProcessTest.fileThatTheProgramWritesKeepsItsVersion` (0b09fff8) | Stricter. The old expectation for an existing file was [the bug](bugs/rewritten-input-pools-versions.md) |
+| `ControllerLinks` (c50f99c2) | Restored. It dropped a dead controller's requests while any machine was partitioned, and now does so only for that controller's machine. `SampleChecker` only changed the order of its checks |
+
+These tests had never been seen to fail. Each method failed with at least one defect in its fix: `RecordingMajorityTest` (2 defects), `PruneCheckTest` (3), `CollectionStateTest` (5) and `SharedHistoryTest` (12).
+One of those twelve survived, until `nodeWithAProbeThatTheFailoverLostMustHaveAllEarlierRows` was added.
+
+| Had no test | Test, which fails without its subject |
+|---|---|
+| The sync of `database.token` | `LauncherTest.syncsTheTokenAndTheProcessListOfAFinishedAttempt` |
+| The class list during a long first trial | `LauncherTest.listsTheClassesBeforeALongFirstTrialEnds` |
+| A refused Redis connection | `RedisRoundsTest.readsOverTheConnectionsThatTheServerStillAccepts`, which [found a bug](bugs/redis-read-needs-every-thread.md) |
+| The revisions and permanent reasons of 0.3.0's findings | `LegacyFindingsTest` |
+| A kept round with missing events | `UncommittedHistoryTest.roundWhoseEventsMayBeMissingIsKeptOnlyWithALoss` |
+
+`runWithRetries` repeated failed assertions. It now repeats only after an `IOException`, and the tests that await a state of the servers poll that state. A refusal of an existing cluster
+fails at once if the cluster is accepted. `AdapterContractTest.asyncLosesWritesWhenALaggingReplicaIsPromoted` runs every database under `/var/tmp` instead of CI's tmpfs, as does the new rewind of an application's tables under durable settings.
+The oracle's rule for late acks is [replaced](bugs/oracle-skips-late-acks.md).

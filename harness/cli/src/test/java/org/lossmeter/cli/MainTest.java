@@ -48,14 +48,21 @@ class MainTest {
     assertThat(directory).isEmptyDirectory();
   }
 
-  @Test
-  void estimatesTrialWithoutRunningIt() {
+  /** A round that starts after 80% of 30 s prolongs the load by 3.5 s. */
+  @ParameterizedTest
+  @CsvSource({"30s, '3,350'", "60s, '6,000'"})
+  void estimatesTrialWithoutRunningIt(String duration, String expectedWriteCount) {
     assertThat(
             executeCommand(
-                "trial --dry-run --output OUT --set load.clients=7 --set load.rate=100 --set load.duration=60s --set fault.type=pause"))
+                "trial --dry-run --output OUT --set load.clients=7 --set load.rate=100 --set fault.type=pause --set load.duration="
+                    + duration))
         .isZero();
     assertThat(output.toString())
-        .contains("1 round of pause on builtin, with 7 clients and up to 6,000 writes", "of disk");
+        .contains(
+            "1 round of pause on builtin, with 7 clients and up to "
+                + expectedWriteCount
+                + " writes",
+            "of disk");
     assertThat(directory).isEmptyDirectory();
   }
 

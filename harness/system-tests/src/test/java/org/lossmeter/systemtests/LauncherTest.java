@@ -13,6 +13,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,47 @@ class LauncherTest {
             """);
 
     assertThat(output).contains("dump has exited").doesNotContain("dump is running");
+  }
+
+  @Test
+  @Tag("extended")
+  void listsTheClassesBeforeALongFirstTrialEnds() throws Exception {
+    String output =
+        runScript(
+            """
+            export XDG_CACHE_HOME="$PWD/cache" JAVA_TOOL_OPTIONS=-Dlossmeter.trainingSeconds=3
+            sh 'path with spaces/bin/lossmeter' trial --set load.clients=4 --set load.rate=100 \\
+              --set load.duration=1h --set ledger.quorum_timeout=1m --output out &
+            until [ -e cache/lossmeter/*/classes.list ] || ! kill -0 $!; do sleep 0.2; done
+            [ -e out/result.json ] || echo "listed during the trial"
+            kill $!
+            wait
+            ls cache/lossmeter/*
+            """);
+
+    assertThat(output).contains("listed during the trial", "classes.list");
+  }
+
+  /** Nothing writes them again once the attempt has ended. */
+  @Test
+  @Tag("extended")
+  void syncsTheTokenAndTheProcessListOfAFinishedAttempt() throws Exception {
+    String output =
+        runScript(
+            """
+            export XDG_CACHE_HOME="$PWD/script.sh"
+            events=+jdk.FileForce#enabled=true,+jdk.FileForce#threshold=0ms
+            export LOSSMETER_OPTS="-XX:StartFlightRecording:filename=syncs.jfr,settings=none,$events"
+            lossmeter trial --set load.clients=4 --set load.rate=400 --set load.duration=2s \\
+              --set ledger.quorum_timeout=1m --set replication.mode=async \\
+              --set database.calibration_loss=10% --output out
+            """);
+
+    assertThat(RecordingFile.readAllEvents(directory.resolve("syncs.jfr")))
+        .as(output)
+        .filteredOn(event -> event.hasField("path"))
+        .extracting(event -> String.valueOf(event.getString("path")).replaceAll(".*/", ""))
+        .contains("database.token", "processes.json");
   }
 
   @Test

@@ -91,6 +91,7 @@ class LocalConfigurationTest {
   void existingFileIsAnOutputOnlyIfItKeepsChangingUnderLoad() throws IOException {
     Application application = loadScript("cat $1");
     Path file = Files.writeString(directory.resolve("payments.csv"), "1");
+    String initialDigest = Sha256.computeHex(file);
     ProgramOutputs outputs = application.createOutputObserver();
 
     for (String content : List.of("12", "123", "1234")) {
@@ -100,7 +101,7 @@ class LocalConfigurationTest {
     }
 
     outputs.finishObservation();
-    assertThat(application.hashCommand()).doesNotContain(Sha256.computeHex(file));
+    assertThat(application.hashCommand()).hasSize(3).endsWith("rewritten:" + initialDigest);
 
     application.createOutputObserver().finishObservation();
     assertThat(application.hashCommand())

@@ -196,6 +196,22 @@ class PowerCutTest extends VolumeFixture {
     assertThat(runScript("cat a b c d e")).isEqualTo("new".repeat(5));
   }
 
+  /** Each rename makes its file's size durable, which commits only the earlier renames. */
+  @Test
+  void openFileWhoseRenameIsUncommittedLeavesTheOldFile() throws IOException {
+    runScript("for name in a b c d e; do printf old >$name; done; sync a b c d e");
+    suspendPeriodicCommits();
+    startServer(
+        "[(os.write(os.open('partial', os.O_WRONLY | os.O_CREAT), b'new'),"
+            + " os.rename('partial', name)) for name in 'abcde']");
+    supply.setPower(List.of(1), false);
+
+    cutPower();
+
+    supply.setPower(List.of(1), true);
+    assertThat(runScript("cat a b c d e")).isEqualTo("new".repeat(4) + "old");
+  }
+
   @Test
   void renameKeepsEveryEarlierWriteToAnOpenFileAndNoLaterOne() throws IOException {
     runScript("printf old >log; sync log");

@@ -95,6 +95,27 @@ class UncommittedHistoryTest {
     assertThat(result.keptRounds()).hasSize(expectedKeptCount);
   }
 
+  /** Round 2 lasts from 60 s to 120 s. */
+  @ParameterizedTest
+  @CsvSource({"60000, 0, 1", "119999, 0, 1", "120000, 0, 1 2", "119999, 7, 1 2"})
+  void roundWhoseEventsMayBeMissingIsKeptOnlyWithALoss(
+      long gapMillis, long lostCount, String expectedNumbers) {
+    SyntheticHistory history = new SyntheticHistory();
+    segments.addSegment(history.closeRound(0));
+    HistorySegment second = history.closeRound(lostCount);
+    Event gap =
+        new Event("controller", EventKinds.EVENTS_MISSING, "worker-1", Map.of())
+            .withMillis(gapMillis);
+    segments.addSegment(
+        new HistorySegment(second.id(), second.recording().withEvents(List.of(gap))));
+
+    TrialResult result = Reconciler.reconcile(createRecording(LOST_AGENT, List.of()));
+
+    assertThat(result.keptRounds())
+        .extracting(round -> Integer.toString(round.number()))
+        .containsExactly(expectedNumbers.split(" "));
+  }
+
   /** Acks that started 3 s before the collection would cover every outage of the kept rounds. */
   @Test
   void eventsFromAfterTheEndHaveNoTimeOfTheLoad() {

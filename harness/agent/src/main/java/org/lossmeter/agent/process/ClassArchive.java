@@ -50,8 +50,9 @@ public final class ClassArchive {
   private static final AtomicBoolean DUMP_STARTED = new AtomicBoolean();
   private static final long EXIT_TIMEOUT_SECONDS = 30;
 
-  /** Covers several rounds, and the starts of the machine's other trials. */
-  private static final Duration MAX_TRAINING_DURATION = Duration.ofMinutes(3);
+  /** Covers several rounds, and the starts of the machine's other trials. A test shortens it. */
+  private static final Duration MAX_TRAINING_DURATION =
+      Duration.ofSeconds(Long.getLong("lossmeter.trainingSeconds", 180));
 
   private static @Nullable Process dumpProcess;
   private static boolean dumpStopped;

@@ -63,6 +63,16 @@ class SharedHistoryTest {
   }
 
   @Test
+  void nodeWithAProbeThatTheFailoverLostMustHaveAllEarlierRows() throws IOException {
+    outcomes.addAcks(1, 11, 21, FIRST);
+    outcomes.addAcks(1, 22, 40, SECOND);
+    verified = verified.subtract(createRange(1, 21, 21));
+
+    assertThat(findMissingRows(createRows(18, 10).union(createRange(1, 21, 21))))
+        .isEqualTo(createRange(1, 19, 20));
+  }
+
+  @Test
   void gapInTheProbesIsDamageOnAnyNode() throws IOException {
     addProbes(SECOND);
 

@@ -44,6 +44,26 @@ class SetupLimitTest {
         .hasSize(expectedCount);
   }
 
+  /** A running trial leaves 60% of two cores for starts. */
+  @ParameterizedTest
+  @CsvSource({"0, 7", "0.7, 5"})
+  void startsFewerLedgerNodesBesideARunningTrial(double utilization, int expectedCount) {
+    List<MachineLoad> idle =
+        IntStream.range(0, 8).mapToObj(index -> createMachine(index, 2)).toList();
+    Placement placement = Placer.requirePlacement(trial, idle);
+    Endpoint ledgerAgent = placement.listAgents(Role.LEDGER::equals).iterator().next();
+    MachineLoad machine =
+        idle.stream()
+            .filter(load -> load.agent().equals(ledgerAgent))
+            .findFirst()
+            .orElseThrow()
+            .withReserved(new Resources(Math.round(2 * 850 * utilization), 0, 0));
+    SetupLimit limit = new SetupLimit(List.of(machine), List.of());
+
+    assertThat(Stream.generate(() -> placement).limit(20).filter(limit::tryStart))
+        .hasSize(expectedCount);
+  }
+
   @Test
   void startsANightWithinOneMinuteAndFewLedgerNodesAtOnceOnEachMachine() {
     List<MachineLoad> machines =
@@ -63,7 +83,7 @@ class SetupLimitTest {
                   .flatMap(placement -> placement.listAgents(Role.LEDGER::equals).stream())
                   .collect(Collectors.groupingBy(agent -> agent, Collectors.counting()))
                   .values())
-          .allMatch(nodeCount -> nodeCount <= 8);
+          .allMatch(nodeCount -> nodeCount <= 7);
       for (Placement placement : wave) {
         machines = placement.addReservations(machines);
       }

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.result.AttemptEvidence;
 import org.lossmeter.result.AttemptSummary;
@@ -23,9 +24,9 @@ import org.lossmeter.settings.CampaignLoader;
 import org.lossmeter.simulation.trial.SafeAttempts;
 
 /**
- * Runs three of the night's trials for each two-core machine, on the healthy ones and then with 2%
- * of the machines lost, 2% slow and the coordinator killed twice. {@code -Dfleet.machines=1000
- * -Dfleet.seeds=5} gives the full-size measurement.
+ * Runs three of the night's trials for each of 100 two-core machines, without failures and then
+ * with 2% of the machines lost, 2% slow and the coordinator killed twice. {@code
+ * -Dfleet.machines=1000 -Dfleet.seeds=5} gives the full-size measurement.
  */
 @Tag("extended")
 class FleetSimulationTest {
@@ -34,8 +35,6 @@ class FleetSimulationTest {
   private static final int FAILING_COUNT = MACHINE_COUNT / 50;
   private static final int ROUND_COUNT = 120;
 
-  private final List<Endpoint> agents =
-      IntStream.range(0, MACHINE_COUNT).mapToObj(index -> new Endpoint("host" + index, 1)).toList();
   private final CampaignPlan plan =
       CampaignPlan.of(
           CampaignLoader.loadText(
@@ -54,20 +53,27 @@ class FleetSimulationTest {
                   .formatted(MACHINE_COUNT, ROUND_COUNT),
               2));
 
-  @Test
-  void failuresCostAtMostATenthOfTheTimeAndNoRound(@TempDir Path directory) {
+  /**
+   * The fleet has {@code percentage} of the machines that the trials fill in exactly three waves.
+   * At 100, any lost machine forces a fourth wave, so that baseline lacks the failing machines.
+   */
+  @ParameterizedTest
+  @CsvSource({"85, 85", "110, 110", "100, 96"})
+  void failuresCostAtMostATenthOfTheTimeAndNoRound(
+      int percentage, int baselinePercentage, @TempDir Path directory) {
     SafeAttempts source = new SafeAttempts(directory);
-    // The trials fill all machines in exactly three waves, so any lost machine forces a fourth.
-    List<Endpoint> healthyAgents = agents.subList(2 * FAILING_COUNT, MACHINE_COUNT);
     FleetSimulation.Summary baseline =
-        new FleetSimulation(plan, healthyAgents, new FleetAttempts(source, Map.of(), Map.of()))
+        new FleetSimulation(
+                plan, listAgents(baselinePercentage), new FleetAttempts(source, Map.of(), Map.of()))
             .runCampaign(List.of());
-    checkRounds("without the failing ones", baseline, baseline);
+    checkRounds(baselinePercentage + "% without failures", baseline, baseline);
+    assertThat(baseline.peakAttemptCount()).isEqualTo(listAgents(baselinePercentage).size());
 
     List<Double> ratios = new ArrayList<>();
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       FleetSimulation.Summary disturbed =
-          runWithFailures(source, new Random(seed), baseline.elapsedSeconds());
+          runWithFailures(
+              listAgents(percentage), source, new Random(seed), baseline.elapsedSeconds());
       checkRounds("seed " + seed, disturbed, baseline);
       assertThat(disturbed.result().totals().attempts()).isGreaterThan(plan.trials().size());
       ratios.add(disturbed.elapsedSeconds() / baseline.elapsedSeconds());
@@ -76,9 +82,15 @@ class FleetSimulationTest {
     assertThat(ratios).allMatch(ratio -> ratio <= 1.1);
   }
 
+  private static List<Endpoint> listAgents(int percentage) {
+    return IntStream.range(0, MACHINE_COUNT * percentage / 100)
+        .mapToObj(index -> new Endpoint("host" + index, 1))
+        .toList();
+  }
+
   /** Every second slow machine is slow from the start. */
   private FleetSimulation.Summary runWithFailures(
-      SafeAttempts source, Random random, double spanSeconds) {
+      List<Endpoint> agents, SafeAttempts source, Random random, double spanSeconds) {
     List<Endpoint> shuffled = new ArrayList<>(agents);
     Collections.shuffle(shuffled, random);
     Map<Endpoint, Double> lossSeconds = new HashMap<>();
@@ -100,10 +112,9 @@ class FleetSimulationTest {
     CampaignTotals totals = run.result().totals();
     System.out.printf(
         Locale.ROOT,
-        "%s: %d trials on %d machines in %.0f s (%.3f times), %d attempts, %d at once, %d conclusive, %d inconclusive and %d unresolved rounds%n",
+        "%s: %d trials in %.0f s (%.3f times), %d attempts, %d at once, %d conclusive, %d inconclusive and %d unresolved rounds%n",
         name,
         totals.plannedTrials(),
-        MACHINE_COUNT,
         run.elapsedSeconds(),
         run.elapsedSeconds() / baseline.elapsedSeconds(),
         totals.attempts(),

@@ -21,6 +21,7 @@ final class ControllerLinks {
 
   private final TrialEnvironment environment;
   private final SimulatedProcess controller;
+  private final SimulatedMachine machine;
   private final Consumer<Method> requestListener;
   private final Map<String, Channels> channelsByHost = new HashMap<>();
 
@@ -28,6 +29,7 @@ final class ControllerLinks {
       TrialEnvironment environment, SimulatedProcess controller, Consumer<Method> requestListener) {
     this.environment = environment;
     this.controller = controller;
+    this.machine = environment.getMachine(CONTROLLER);
     this.requestListener = requestListener;
   }
 
@@ -62,16 +64,12 @@ final class ControllerLinks {
         .requests()
         .execute(
             () -> {
-              if (controller.isAlive() || !isAnyMachinePartitioned()) {
+              // A moved controller takes over the paths, which must not bypass that partition.
+              if (controller.isAlive() || !machine.isPartitioned()) {
                 target.serveCall(receiver, operation).whenComplete(sendReply);
               }
             });
     return result;
-  }
-
-  /** A moved controller takes over the paths, which must not deliver its predecessor's requests. */
-  private boolean isAnyMachinePartitioned() {
-    return environment.machines().values().stream().anyMatch(SimulatedMachine::isPartitioned);
   }
 
   /** Returns {@code operation}, which fails instead once {@code expiry} has passed. */
