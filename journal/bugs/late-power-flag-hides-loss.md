@@ -25,6 +25,6 @@ is part of the step's observation, so it cannot be missing from a confirmed step
 | Round trips alone | They prove nothing below the round trip, so every cut in a distant region would be excluded |
 | The same schedule for remote workers | A worker that stops early by its clock's error lets replication catch up, which hides a loss. One that stops late only adds writes that were really lost |
 
-**Cost.** A cut of several machines follows its trigger by 200 ms. Below about 100 writes a second, it can then miss the delayed fsync that an `ack` trigger aims at.
+**Cost.** A cut of several machines follows its trigger by 200 ms. Below about 100 writes a second, it then [missed the delayed fsync](multi-machine-cut-misses-fsync.md) that an `ack` trigger aims at.
 
 **Test.** `PowerCutSkewTest`, `PowerSupplyTest` and `EvidenceRulesTest.machinesMustLosePowerTogether`.

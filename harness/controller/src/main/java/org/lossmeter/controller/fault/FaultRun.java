@@ -73,11 +73,21 @@ public final class FaultRun {
     this.binding = new TargetBinding(context.plan().settings(), primary, draw.targetSeed());
     StepOperations.FaultState state =
         new StepOperations.FaultState(
-            new ArrayList<>(), new ArrayList<>(), reaction, this::liftEffects);
+            new ArrayList<>(),
+            new ArrayList<>(),
+            reaction,
+            this::liftEffects,
+            this::createSyncHold);
     for (FaultStep step : draw.steps()) {
       steps.add(new StepRun(context, idPrefix + steps.size() + "/", step, binding, state));
     }
     this.leadingStepCount = (int) steps.stream().takeWhile(step -> !step.injectsFault()).count();
+  }
+
+  private SyncHold createSyncHold(BoundStep cut) {
+    List<BoundStep> activeSteps =
+        steps.stream().filter(StepRun::isEffectActive).map(StepRun::getBoundStep).toList();
+    return new SyncHold(context, cut, activeSteps, triggers.getCurrentPrimary());
   }
 
   /** Returns the planned length of the steps before the first injection. */

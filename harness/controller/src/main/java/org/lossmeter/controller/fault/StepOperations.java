@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ final class StepOperations implements StepDriver {
       List<ApplyStall> activeStalls,
       List<String> promotionTargets,
       ReactionMonitor reaction,
-      Supplier<CompletableFuture<Void>> heal) {}
+      Supplier<CompletableFuture<Void>> heal,
+      Function<BoundStep, SyncHold> syncHoldFactory) {}
 
   StepOperations(TrialContext context, FaultState fault, BoundStep bound) {
     this.context = context;
@@ -207,11 +209,14 @@ final class StepOperations implements StepDriver {
   @Override
   public CompletableFuture<Void> removePower() {
     BoundStep part = bindPart(FaultStep.of(new ProcessActions.SendSignal(Signal.STOP, true)));
-    return context.agents().getHosts(part.targets()).size() > 1
-        ? new SynchronizedCut(context, part)
-            .removePower(this::sendPart)
-            .thenAccept(skew -> cutSkew = skew)
-        : sendPart(part.withPowerRemoval(Map.of()));
+    if (context.agents().getHosts(part.targets()).size() <= 1) {
+      return sendPart(part.withPowerRemoval(Map.of()));
+    }
+    SyncHold hold = fault.syncHoldFactory().apply(bound);
+    return recordAgentFailure(hold.holdSyncs())
+        .thenCompose(unused -> new SynchronizedCut(context, part).removePower(this::sendPart))
+        .thenAccept(skew -> cutSkew = skew)
+        .thenCompose(unused -> recordAgentFailure(hold.releaseSyncs()));
   }
 
   @Override

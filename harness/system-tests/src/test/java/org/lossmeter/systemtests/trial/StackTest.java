@@ -10,20 +10,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.adapter.Adapters;
-import org.lossmeter.common.KnownIssue;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.RoundDraw;
 import org.lossmeter.settings.SettingsLoader;
 import org.lossmeter.settings.TrialSettings;
-import org.lossmeter.settings.action.DiskActions;
 import org.lossmeter.settings.reader.FaultReader;
 
 /** Trials under the failover tools whose processes find their peers themselves. */
@@ -125,21 +122,6 @@ class StackTest {
             SettingsLoader.load(null, overrides, 2).fault().steps().stream()
                 .anyMatch(step -> step.action() == Action.LINK_STALL))
         .isEqualTo(expected);
-  }
-
-  /** A cut of several machines follows the ack that triggers it by over 200 ms. */
-  @Test
-  void slowSyncOutlastsTheLeadOfACutOfSeveralMachines() {
-    List<String> overrides =
-        List.of("database.type=postgresql", "fault.type=cluster-power-cut", "placement=spread");
-    DiskActions.Delay slowSync =
-        (DiskActions.Delay)
-            SettingsLoader.load(null, overrides, 2).fault().steps().get(0).parameters();
-
-    KnownIssue.expectFailure(
-        "multi-machine-cut-misses-fsync",
-        "to be greater than",
-        () -> assertThat(slowSync.delay()).isGreaterThan(Duration.ofMillis(200)));
   }
 
   /** A standby retries its connection every 5 s, and a leader may first have demoted itself. */
