@@ -7,7 +7,7 @@
 **Cause.** The [memory budget](redis-load-evicts-other-keys.md) was computed once, at the worker's start.
 
 **Fix.** Each worker also polls every node twice a second, and sends no write while one has less than 2 MiB and two seconds of the load free. Recomputing the budget was rejected: the keys and buffers that it
-reserves are partly in `used_memory` by then, so a load that fits would stop. The margin is smaller than what the budget leaves, so only another application can reach it.
+reserves are partly in `used_memory` by then, so a load that fits would stop. The margin was meant to be smaller than what the budget leaves, and [was corrected](redis-load-pauses-itself.md).
 
 **Cost.** Two `INFO` commands per second for each worker and node. A round whose load pauses is inconclusive. The probes that are already stored still take memory that the application may need later.
 

@@ -131,8 +131,11 @@ final class MemoryBudget {
         });
   }
 
-  /** A node that a fault has made unreachable must not stop the load. */
-  private static boolean isFull(String node, RedisConnector connector, LoadSettings load) {
+  /**
+   * The margin never exceeds what the workers may still write, so the load's own writes cannot
+   * reach it. A node that a fault has made unreachable must not stop the load.
+   */
+  private boolean isFull(String node, RedisConnector connector, LoadSettings load) {
     try {
       ServerInfo info = connector.queryInfo(node);
       long limitBytes = info.getNumber(getLimitName(info));
@@ -140,8 +143,9 @@ final class MemoryBudget {
       double writeBytes =
           estimateStoredBytes(ProbeCodec.HEADER_BYTES + load.computeMeanPayloadBytes());
       long marginWriteCount = Math.min(MARGIN_SECONDS * load.rate(), load.computeWriteCount() / 4);
-      return limitBytes > 0
-          && limitBytes - usedBytes < MARGIN_BYTES + marginWriteCount * writeBytes;
+      double marginBytes =
+          Math.min(marginWriteCount * writeBytes, (double) remainingBytes.get() * load.workers());
+      return limitBytes > 0 && limitBytes - usedBytes < MARGIN_BYTES + marginBytes;
     } catch (IOException unreachable) {
       return false;
     }

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.util.Throwables;
@@ -35,6 +37,9 @@ import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.network.EventLoops;
+import org.lossmeter.recording.ProbeCodec;
+import org.lossmeter.settings.AttemptPlan;
+import org.lossmeter.settings.LoadSettings;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
 
@@ -154,6 +159,40 @@ class RedisAttachTest {
     } finally {
       EventLoops.shutDownGroup(loops);
     }
+  }
+
+  @Test
+  void shouldNotPauseAPlannedLoadThatJustFits() throws IOException {
+    long limitBytes = connector.queryInfo(NODE_1).getNumber("used_memory") + 126_000_000;
+    connector.runQuery(
+        NODE_1, TIMEOUT, jedis -> jedis.configSet("maxmemory", Long.toString(limitBytes)));
+    AttemptPlan plan =
+        cluster
+            .createAttachedContext(
+                login,
+                "load.clients=4",
+                "load.workers=1",
+                "load.keys=100",
+                "load.rate=2000",
+                "load.duration=10s",
+                "load.payload_bytes=4096")
+            .plan();
+    LoadSettings load = plan.settings().load();
+    MemoryBudget.checkPlannedLoad(NODE_1, connector.queryInfo(NODE_1), load);
+    MemoryBudget budget = MemoryBudget.queryWorkerShare(plan, connector);
+    int valueLength = ProbeCodec.HEADER_BYTES + 4096;
+    String script =
+        "redis.set_repl(redis.REPL_NONE) local value = string.rep('v', %d) for i = 1, %d do redis.call('rpush', 'list', value) end return 1"
+            .formatted(valueLength, load.computeWriteCount());
+    connector.runQuery(NODE_1, TIMEOUT, jedis -> jedis.eval(script));
+    LongStream.range(0, load.computeWriteCount())
+        .forEach(unused -> budget.recordWrite(valueLength));
+    AtomicInteger pollCount = new AtomicInteger();
+
+    budget.monitorNode(NODE_1, connector, load, () -> pollCount.incrementAndGet() == 1);
+
+    await().atMost(TIMEOUT).until(() -> pollCount.get() == 2);
+    assertThat(budget.isExhausted()).isFalse();
   }
 
   @Test
