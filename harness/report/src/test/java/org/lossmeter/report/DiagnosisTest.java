@@ -523,6 +523,15 @@ class DiagnosisTest {
     assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"15200,stale_candidate", "18000,two_primaries stale_candidate"})
+  void namesAnUnfencedPrimaryBesideAStaleCandidate(long lastAckMillis, String expected) {
+    failOver(lastAckMillis, "first");
+    addStep("link-stall", OLD, NEW);
+
+    assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
+  }
+
   @Test
   void doesNotBlameAsyncForEmptyRestartedPrimary() {
     addAcks(OLD, 0, 10_000);

@@ -235,12 +235,14 @@ final class CauseFinder {
                     cause.mechanism() != LossMechanism.NO_REPLICA_WAIT
                         || acks.listClientCauses(lostCount).isEmpty());
     // A deposed primary accepts no new write if it waits for a replica or is shutting down,
-    // unless an operator's promotion left it a replica.
+    // unless an operator's promotion, or a tool's stale candidate, left it a replica.
+    boolean keptReplica =
+        round.isPromotedByOperator(successor) || promotion.findLaggingReplica().isPresent();
     Optional<LossCause> twoPrimaries =
         acks.findTwoPrimaries()
             .filter(
                 cause ->
-                    round.isPromotedByOperator(successor)
+                    keptReplica
                         || unreplicated
                             .filter(reason -> reason.mechanism() != LossMechanism.FORCED_SHUTDOWN)
                             .isPresent());
