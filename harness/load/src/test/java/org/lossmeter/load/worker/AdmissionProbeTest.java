@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lossmeter.adapter.AdmissionProbe;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.load.WorkerSamples;
 import org.lossmeter.load.WorkerStatus;
 import org.lossmeter.recording.history.LoadSample;
@@ -68,6 +69,23 @@ class AdmissionProbeTest {
         .last()
         .extracting(ProbeSample::outstandingWriteCount)
         .isEqualTo(0L);
+  }
+
+  /** The network drops the replies on the load's connections, but not those to the probe. */
+  @Test
+  void connectionThatDropsRepliesIsNoEvidenceOfLoad() {
+    database.probeResult =
+        CompletableFuture.completedFuture(
+            new AdmissionProbe.Result(ProbeReply.ADMITTED, null, /* replicaWait= */ true));
+    startLoadAndStopAcks();
+    simulated.runTicks(1_000);
+
+    ProbeSample probes = listFaultProbes().get(0);
+    assertThat(probes.replicaWait()).isTrue();
+    KnownIssue.expectStatedLimit(
+        "probe-misses-partial-stall",
+        "expected: 0L",
+        () -> assertThat(probes.outstandingWriteCount()).isZero());
   }
 
   @Test
