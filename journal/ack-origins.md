@@ -47,7 +47,8 @@ Real servers are asked once per connection. `OriginCheck` demotes and re-promote
 |---|---|
 | Built-in | is rejected |
 | PostgreSQL, MySQL and MariaDB under the built-in manager | was closed by the fence |
-| Redis and Valkey under the built-in manager; an existing MySQL or MariaDB | gets an ack, under its earlier term |
+| Redis and Valkey under the built-in manager | was closed by the promotion |
+| An existing MySQL or MariaDB | gets an ack, under its earlier term |
 
 A query with each write would slow the load. A query after a slow ack fails exactly when the server is killed, and would leave ordinary rounds with unknown origins.
 The rules allow for the stale origin instead:
@@ -57,7 +58,7 @@ The rules allow for the stale origin instead:
 - `TermlessReelection` covers a deposed primary that misses polls while its successor fails.
 
 One case remains undetected: a process is demoted, copies another node and is promoted again while no poll reaches it, no other node is seen as primary or
-acknowledges a write, and no client opens a new connection to it.
+acknowledges a write, and no client opens a new connection to it. A worker [now opens one](bugs/stale-origin-reelection.md) after a gap in its acks.
 
 ### Adapters that name no process
 

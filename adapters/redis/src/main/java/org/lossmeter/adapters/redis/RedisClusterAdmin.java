@@ -116,13 +116,16 @@ final class RedisClusterAdmin extends RedisObserver implements ClusterAdmin {
         jedis -> {
           // A stalled link may still hold an earlier change that has already passed its term check.
           jedis.clientSetname(ROLE_CLIENT_NAME);
-          closeClients(jedis, ROLE_CLIENT_NAME);
-          byte[] role =
-              transition
-                  .applyTo(parseRole(jedis.configGet(ROLE_PARAMETER)))
-                  .formatJson()
-                  .getBytes(UTF_8);
+          String clientList = jedis.clientList();
+          RedisConnector.runPipeline(jedis, formatKills(clientList, ROLE_CLIENT_NAME));
+          TermRecord previous = parseRole(jedis.configGet(ROLE_PARAMETER));
+          TermRecord next = transition.applyTo(previous);
+          byte[] role = next.formatJson().getBytes(UTF_8);
           List<List<String>> commands = new ArrayList<>();
+          if (node.equals(next.primary()) && !node.equals(previous.primary())) {
+            // A load connection that was idle since an earlier term would give its acks that term.
+            commands.addAll(formatKills(clientList, connector.getLoadClientName()));
+          }
           commands.add(
               List.of(
                   "CONFIG",

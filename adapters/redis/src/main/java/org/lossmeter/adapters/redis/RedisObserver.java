@@ -165,22 +165,17 @@ class RedisObserver implements ClusterObserver, ProbeDataCleaner {
 
   /** Closes the server's other connections that are named {@code clientName}. */
   static void closeClients(Jedis jedis, String clientName) {
-    RedisConnector.runPipeline(
-        jedis,
-        jedis
-            .clientList()
-            .lines()
-            .filter(client -> client.contains(" name=" + clientName + " "))
-            .map(
-                client ->
-                    List.of(
-                        "CLIENT",
-                        "KILL",
-                        "ID",
-                        client.substring("id=".length(), client.indexOf(' ')),
-                        "SKIPME",
-                        "yes"))
-            .toList());
+    RedisConnector.runPipeline(jedis, formatKills(jedis.clientList(), clientName));
+  }
+
+  /** Returns the commands of {@link #closeClients} for {@code clientList}, a CLIENT LIST reply. */
+  static List<List<String>> formatKills(String clientList, String clientName) {
+    return clientList
+        .lines()
+        .filter(client -> client.contains(" name=" + clientName + " "))
+        .map(client -> client.substring("id=".length(), client.indexOf(' ')))
+        .map(id -> List.of("CLIENT", "KILL", "ID", id, "SKIPME", "yes"))
+        .toList();
   }
 
   private void confirmPlainConnection(String node) throws IOException {

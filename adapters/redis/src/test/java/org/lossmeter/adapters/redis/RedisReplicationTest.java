@@ -62,13 +62,13 @@ class RedisReplicationTest {
     assertThatThrownBy(() -> admin.repoint(NODE_1, 2, NODE_2)).hasMessageContaining("conflicts");
   }
 
-  /** {@code REPLICAOF} closes no idle connection, so the rules must allow for a stale origin. */
+  /** {@code REPLICAOF} itself closes no idle connection. */
   @ParameterizedTest
   @ValueSource(strings = {"redis", "valkey"})
-  void shouldChangeTheOriginOfNewConnectionsAtAReelection(String type) throws Exception {
+  void shouldCloseTheConnectionsOfTheEarlierOriginAtAReelection(String type) throws Exception {
     cluster.startCluster(directory, type, "replication.mode=async");
 
-    assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isTrue();
+    assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isFalse();
   }
 
   @ParameterizedTest

@@ -24,6 +24,9 @@ public final class AckObserver {
   /** The threshold returns to {@link #MIN_GAP_MICROS} after this long without such a gap. */
   private static final long STEADY_MICROS = 1_000_000;
 
+  /** The shortest gap in the acks that {@link #pollLongGap} reports. */
+  private static final long LONG_GAP_MICROS = 250_000;
+
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** Takes an event that happened at {@code micros} on the worker's clock. Must not block. */
@@ -54,12 +57,14 @@ public final class AckObserver {
   private long windowStartMicros;
   private long windowCommitCount;
   private boolean duplicateKey;
+  private boolean longGapEnded;
 
   public AckObserver(Listener listener) {
     this.listener = listener;
   }
 
   public void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
+    longGapEnded |= lastAckMicros > 0 && nowMicros - lastAckMicros >= LONG_GAP_MICROS;
     resetThresholdIfSteady(nowMicros);
     stopIdleRuns(nowMicros);
     Run run = findOrStartRun(node, nowMicros);
@@ -80,6 +85,13 @@ public final class AckObserver {
       shortGapCount = 0;
     }
     lastAckMicros = nowMicros;
+  }
+
+  /** Returns whether an ack has ended a long gap since the previous call. */
+  boolean pollLongGap() {
+    boolean ended = longGapEnded;
+    longGapEnded = false;
+    return ended;
   }
 
   void recordCommit() {

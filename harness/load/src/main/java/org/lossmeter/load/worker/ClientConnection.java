@@ -188,6 +188,13 @@ final class ClientConnection implements WriteListener {
         && inFlight.peekLong() >> CLIENT_INDEX_BITS < clock.getOldestAllowedMicros();
   }
 
+  /** Returns whether the process behind both connections has changed its term in between. */
+  boolean hasOtherTermThan(WriteConnection newer) {
+    return origin.processIdentity().equals(newer.getProcessIdentity())
+        && !origin.processIdentity().isEmpty()
+        && !origin.term().equals(newer.getOriginTerm());
+  }
+
   void startDraining() {
     draining = true;
   }

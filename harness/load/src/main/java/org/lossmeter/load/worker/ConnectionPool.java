@@ -190,6 +190,34 @@ final class ConnectionPool {
     }
   }
 
+  /**
+   * Replaces the connections that have outlived a re-election of their node, whose acks would
+   * otherwise keep the earlier term. A failure to connect withholds no write, so it is not counted.
+   */
+  void replaceStaleConnections() {
+    Arrays.stream(destinations)
+        .filter(destination -> destination != null && !draining)
+        .map(Destination::route)
+        .distinct()
+        .forEach(
+            route ->
+                connectWithTimeout(route, connectionFactory.apply(route), PROBE_TIMEOUT)
+                    .thenAccept(probe -> drainStaleConnections(route, probe)));
+  }
+
+  private void drainStaleConnections(String route, WriteConnection probe) {
+    Destination probed = new Destination(route, probe.findAnsweringNode().orElse(route));
+    for (int index = 0; index < connections.length; index++) {
+      ClientConnection connection = connections[index];
+      if (connection != null
+          && probed.equals(destinations[index])
+          && connection.hasOtherTermThan(probe)) {
+        connection.startDraining();
+      }
+    }
+    probe.close();
+  }
+
   /** A demotion acknowledges the waiting commits at one instant, which some client must observe. */
   private boolean isLastWaitingConnection(ClientConnection connection) {
     return isWaiting(connection)
@@ -306,17 +334,23 @@ final class ConnectionPool {
     return retryQueues.isEmpty() ? null : retryQueues.get(connectionIndex);
   }
 
+  private CompletableFuture<WriteConnection> connectWithTimeout(
+      String node, WriteListener listener, Duration timeout) {
+    CompletableFuture<WriteConnection> connected = writeClient.connect(node, loop, listener);
+    Future<?> timer =
+        loop.schedule(() -> connected.cancel(false), timeout.toNanos(), TimeUnit.NANOSECONDS);
+    connected.whenComplete((connection, failure) -> timer.cancel(false));
+    return connected;
+  }
+
   private void openConnection(
       String node,
       WriteListener listener,
       Duration timeout,
       Consumer<@Nullable WriteConnection> callback) {
-    CompletableFuture<WriteConnection> connected = writeClient.connect(node, loop, listener);
-    Future<?> timer =
-        loop.schedule(() -> connected.cancel(false), timeout.toNanos(), TimeUnit.NANOSECONDS);
+    CompletableFuture<WriteConnection> connected = connectWithTimeout(node, listener, timeout);
     connected.whenComplete(
         (connection, failure) -> {
-          timer.cancel(false);
           if (failure instanceof ConnectionLimitException) {
             limitRefusalCount++;
           } else if (failure instanceof ConnectionThrottleException) {

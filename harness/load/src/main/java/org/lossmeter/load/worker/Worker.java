@@ -59,6 +59,10 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
   private final OutcomeRecorder recorder;
   private final AckObserver acks;
   private final ConnectionPool pool;
+
+  /** Only the built-in manager is known to end a node's connections before it is promoted again. */
+  private final boolean connectionsOutliveDemotion;
+
   private final LoadGenerator generator;
   private final LoadSampler sampler;
   private final @Nullable ApplicationLoad application;
@@ -118,6 +122,7 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
         (kind, node, details, micros) ->
             events.recordEvent(kind, node, details, originMicros + micros);
     this.acks = new AckObserver(timedEvents);
+    this.connectionsOutliveDemotion = !plan.settings().failover().hasBuiltinManager();
     this.application =
         program == null
             ? null
@@ -345,6 +350,9 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     sampler.handleTick(TimeUnit.MICROSECONDS.toMillis(nowMicros));
     if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
       pool.maintainConnections(nowMicros, timeoutClock);
+      if (acks.pollLongGap() && connectionsOutliveDemotion) {
+        pool.replaceStaleConnections();
+      }
       acks.stopIdleRuns(nowMicros);
       lastMaintenanceMicros = nowMicros;
     }

@@ -40,6 +40,8 @@ final class SimulatedDatabase implements WriteClient {
 
   boolean setupEnded;
   String primary = "database-1";
+  String processIdentity = "";
+  String originTerm = "";
   boolean supportsCancel;
   int probeCount;
   int probeConnectionCount;
@@ -73,6 +75,7 @@ final class SimulatedDatabase implements WriteClient {
   final class Connection implements WriteConnection {
     private final String node;
     private final boolean sequentialReconnect = throttlingReconnects;
+    private final String initialTerm = originTerm;
     final WriteListener listener;
     private final Deque<Write> queued = new ArrayDeque<>();
     private final Deque<Write> transmitted = new ArrayDeque<>();
@@ -121,6 +124,16 @@ final class SimulatedDatabase implements WriteClient {
     @Override
     public Optional<String> findAnsweringNode() {
       return proxiedNode;
+    }
+
+    @Override
+    public String getProcessIdentity() {
+      return processIdentity;
+    }
+
+    @Override
+    public String getOriginTerm() {
+      return initialTerm;
     }
 
     @Override
