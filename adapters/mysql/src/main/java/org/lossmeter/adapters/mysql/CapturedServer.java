@@ -47,10 +47,13 @@ record CapturedServer(
   private static final Pattern DEFAULT_ORIGIN = Pattern.compile("COMPILED|COMPILE-TIME|AUTO|");
   private static final Pattern RUN_TIME_ORIGIN = Pattern.compile("DYNAMIC|SQL");
 
-  /** These variables hold a node's position, or start an action. */
+  /**
+   * These variables hold a node's position, start an action, or select diagnostics and are no
+   * option.
+   */
   private static final Pattern STATE_NAME =
       Pattern.compile(
-          "gtid_(purged|executed|\\w+_(pos|state))|sql_replica_skip_counter|\\w+_(now|abort)");
+          "gtid_(purged|executed|\\w+_(pos|state))|sql_replica_skip_counter|\\w+_(now|abort)|innodb_ft_aux_table|profiling");
 
   private static final Pattern OVERRIDING_ORIGIN = Pattern.compile("COMMAND.LINE");
 

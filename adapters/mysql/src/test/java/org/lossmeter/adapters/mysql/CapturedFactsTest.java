@@ -306,6 +306,14 @@ class CapturedFactsTest {
         .allMatch(text -> text.contains("database-1 and database-2 have the server_id 1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"innodb_ft_aux_table", "profiling"})
+  void diagnosticVariableThatIsNoOptionIsNotCaptured(String name) {
+    primary.setVariable(name, "OFF", "SQL");
+
+    assertThat(describeCluster().nodes().get(0).server()).noneMatch(line -> line.contains(name));
+  }
+
   @Test
   void persistedServerIdThatDiffersRulesOutAYes() {
     replica.persisted.put("server_id", "1");

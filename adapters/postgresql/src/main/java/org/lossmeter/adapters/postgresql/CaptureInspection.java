@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.postgresql;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.lossmeter.adapters.configuration.RestartCheck;
 import org.lossmeter.recording.observation.MissingInput;
 import org.lossmeter.settings.ClusterCapture;
@@ -37,10 +39,37 @@ record CaptureInspection(
     }
     CaptureInspection inspection = new CaptureInspection(settings, machine, server, capture);
     Map<String, UserConfiguration> listed = UserConfiguration.resolveListedFiles(settings, machine);
-    return nodes.stream()
-        .flatMap(
-            node ->
-                inspection.checkNode(node, Objects.requireNonNull(listed.get(node.name))).stream())
+    List<MissingInput> inputs = new ArrayList<>(inspection.checkOutsidePeers());
+    for (NodeConfiguration node : nodes) {
+      inputs.addAll(inspection.checkNode(node, Objects.requireNonNull(listed.get(node.name))));
+    }
+    return inputs;
+  }
+
+  /**
+   * The capture tells who confirms commits only under the captured settings. An explicit name that
+   * is no node's is refused elsewhere.
+   */
+  private List<MissingInput> checkOutsidePeers() {
+    JsonNode patroni = PatroniSettings.selectOverrides(settings);
+    boolean maySelectAnyPeer =
+        Stream.of("synchronous_mode", "synchronous_mode_strict").anyMatch(patroni::has)
+            || UserConfiguration.listOverrides(settings).stream()
+                .filter(parameter -> parameter.name().equals(ServerParameters.STANDBY_NAMES))
+                .anyMatch(
+                    parameter ->
+                        StandbyNames.parseValue(parameter.value())
+                            .names()
+                            .contains(StandbyNames.WILDCARD));
+    return capture.outsidePeers().stream()
+        .filter(peer -> maySelectAnyPeer && !peer.confirmsCommits())
+        .map(
+            peer ->
+                new MissingInput(
+                    "capture",
+                    "Under database.settings, %s may confirm commits that no captured standby has."
+                        .formatted(peer.description()),
+                    "standby names without *, or a new capture after that change"))
         .toList();
   }
 

@@ -124,7 +124,7 @@ record CapturedServer(
         queryNames(
             session,
             "SELECT slot_name AS name FROM pg_replication_slots WHERE NOT active ORDER BY 1"),
-        CommitOverrides.queryOverrides(session));
+        CommitOverrides.queryWeakOverrides(session));
   }
 
   private static List<String> queryNames(SqlSession session, String sql) throws SQLException {

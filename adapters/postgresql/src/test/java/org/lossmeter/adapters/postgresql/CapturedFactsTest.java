@@ -266,6 +266,41 @@ class CapturedFactsTest {
         .endsWith("A yes needs a new capture, taken with this release.");
   }
 
+  @Tag("extended")
+  @Tag("postgresql")
+  @ParameterizedTest
+  @CsvSource({"'ANY 1 (*)', 1", "'ANY 1 (a, b, c)', 0"})
+  void wildcardOfTheTrialSelectsACapturedReceiver(String names, int expectedCount)
+      throws IOException {
+    nodes.forEach(node -> node.setParameter(NAMES, "", "default"));
+    primary.senders.add(new Sender("archive", false));
+
+    assertThat(
+            listRequirements(
+                inspectCapture(
+                    describeInstalledCluster(), "", "database.settings." + NAMES + "=" + names)))
+        .hasSize(expectedCount)
+        .allMatch(text -> text.contains("the log receiver archive"));
+  }
+
+  @Tag("extended")
+  @Tag("postgresql")
+  @Test
+  void strictModeOfTheTrialSelectsACapturedReceiver() throws IOException {
+    addStrictPatroni().put("synchronous_mode_strict", false);
+    primary.senders.add(new Sender("archive", false));
+    String manager = "failover.manager=patroni";
+    assertThat(inspectCapture(describeInstalledCluster(), "", manager).missingInputs()).isEmpty();
+
+    assertThat(
+            listRequirements(
+                inspectConfiguration(
+                    "", manager, "database.settings.synchronous_mode_strict=true")))
+        .singleElement()
+        .asString()
+        .contains("the log receiver archive");
+  }
+
   private ConfigurationInspection inspectWithFile(String content) throws IOException {
     Files.writeString(directory.resolve("postgresql.conf"), content);
     return inspectCapture(describeInstalledCluster(), "server: postgresql.conf");

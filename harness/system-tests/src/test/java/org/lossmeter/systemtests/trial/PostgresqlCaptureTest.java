@@ -104,6 +104,35 @@ class PostgresqlCaptureTest {
   }
 
   @Test
+  void levelOfARoleIsComparedWithTheTrials() throws Exception {
+    AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
+    try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
+      cluster.startServers();
+      writeLocalConfiguration(cluster, "");
+      runSql(cluster, "CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
+      runSql(cluster, "CREATE ROLE payments LOGIN");
+      runSql(cluster, "ALTER ROLE payments SET synchronous_commit = remote_write");
+      runSql(cluster, "ALTER SYSTEM SET synchronous_commit = remote_write");
+      runSql(cluster, "SELECT pg_reload_conf()");
+      takeCapture();
+    }
+
+    assertThat(readDryRun("remote_write")).doesNotContain("role payments");
+    assertThat(readDryRun("on")).contains("role payments commits with");
+  }
+
+  private String readDryRun(String commitLevel) throws IOException {
+    Files.writeString(
+        output.resolve("campaign.yaml"),
+        "{faults: [kill-9], settings: {failover.require_quorum: false, database: {type: postgresql, nodes: 2, configuration: production, settings: {synchronous_commit: '%s'}}}}"
+            .formatted(commitLevel));
+    return new LossmeterProcess(
+            output, "campaign", "campaign.yaml", "--local-config=local.yaml", "--dry-run")
+        .awaitExit(0)
+        .readStdout();
+  }
+
+  @Test
   void trialRunsTheDynamicConfigurationOfPatroni() throws Exception {
     AdapterContractTest.assumeRunnable(
         List.of("database.type=postgresql", "failover.manager=patroni"));

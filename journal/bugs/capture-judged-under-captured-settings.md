@@ -1,0 +1,11 @@
+# A capture was judged under its own settings, and not the trial's
+
+**Finder.** An independent tester (a model) of the connectors, on `779ac274`.
+
+**Symptom.** A profile with a suggested fix got a `yes`, and the fixed cluster lost 50 of 55 writes by hand. With `ANY 1 (*)`, a captured log receiver confirmed commits. With `synchronous_commit = on`, a role kept its `local`.
+
+**Cause.** The capture decided once which peers confirm commits and which roles are weaker. `database.settings` can change both.
+
+**Fix.** The capture keeps every weak override, and the inspection compares it with the trial's replication. A wildcard or a change of Patroni's synchronous mode in `database.settings` rules out a `yes` while the capture has an outside peer.
+
+**Test.** `CapturedFactsTest.wildcardOfTheTrialSelectsACapturedReceiver`, `strictModeOfTheTrialSelectsACapturedReceiver`, and `PostgresqlCaptureTest.levelOfARoleIsComparedWithTheTrials`.
