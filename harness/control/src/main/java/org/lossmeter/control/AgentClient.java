@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.Enumeration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.lossmeter.common.DurableFiles;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.process.BlockingTasks;
 import org.lossmeter.recording.IdentitySet;
@@ -143,9 +145,21 @@ public final class AgentClient implements AutoCloseable {
 
   /**
    * Downloads a directory per process, with its output and whatever else it wrote for inspection.
+   * The copies are durable, because the teardown then deletes the originals.
    */
   public CompletableFuture<Void> fetchLogs(String attemptId, Path directory) {
-    return BlockingTasks.runAsync(() -> downloadArea(attemptId, FileArea.LOGS, directory));
+    return BlockingTasks.runAsync(
+        () -> {
+          downloadArea(attemptId, FileArea.LOGS, directory);
+          if (Files.isDirectory(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+              for (Path path : paths.toList()) {
+                DurableFiles.sync(path);
+              }
+            }
+            DurableFiles.syncParent(directory);
+          }
+        });
   }
 
   /**
