@@ -34,6 +34,25 @@ class NightlyJobTest extends SimulatedCampaignFixture {
     assertThat(awaitOutput(startJob("monday"), 0)).contains("It excludes monday");
   }
 
+  @Test
+  void sigtermEndsTheCampaignBeforeTheJob() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    Process job = startJob("");
+    var controller = awaitNextController();
+    List<ProcessHandle> campaigns = job.children().toList();
+    try {
+      job.destroy();
+      controller.finishAttempt(0);
+
+      job.onExit().get(LossmeterProcess.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      assertThat(campaigns).singleElement().matches(campaign -> !campaign.isAlive(), "has exited");
+      assertThat(job.exitValue()).isEqualTo(143);
+    } finally {
+      campaigns.forEach(ProcessHandle::destroyForcibly);
+      job.destroyForcibly();
+    }
+  }
+
   private Process startJob(String excludedIds) throws IOException {
     Path launcher = Files.createDirectories(directory.resolve("bin")).resolve("lossmeter");
     // A simulated trial measures no latency, so the launcher drops the thresholds.
