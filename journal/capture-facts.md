@@ -91,3 +91,11 @@ To find the variables whose origin is wrong, a file set every variable to its ow
 ## Cost
 
 An inspection with a capture and files resolves the files once more: about 5 runs of `mysqld --help` or one short-lived Redis for each node, or one `initdb`.
+
+## Healthy clusters
+
+Each of these was started with the vendor's programs, captured as the manual says, and listed with its server file. One trial of `kill-9` then gave `yes` at a bound of 99%:
+
+- MySQL 9.6 and 8.0.22, with the source flag only on the primary, and MariaDB 10.11
+- PostgreSQL 18 and 14, and Patroni 3.0.2 in strict mode
+- Redis 8.8 and 6.2 under three Sentinels

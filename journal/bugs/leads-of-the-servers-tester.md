@@ -2,12 +2,19 @@
 
 **Found by:** an independent tester (a model) of the servers, and by readings of the manual's caveats and of the vendors' sources. A developer (a model) examined them.
 
+Those that led further have their own files: [a cut of several machines](multi-machine-cut-misses-fsync.md), [stale origins](stale-origin-reelection.md), [a partial stall](probe-misses-partial-stall.md),
+[the throttle's gap](throttle-gap-single-connection.md), [the cause under repmgr](unfenced-primary-beside-stale-candidate.md) and [a slow restart](slow-start-hides-resumed-primary.md#a-slow-power-cut).
+
 ## Run
 
 | Lead | Result |
 |---|---|
 | MariaDB's `disk-full` gives `damaged_node` | It did in 3 of 4 rounds, and the finding is true. Without lossmeter, a `KILL` of a commit that waited for space in the binary log of 10.11 rolled the row back. The log later held that statement, its GTID was counted, and `SHOW BINLOG EVENTS` failed |
-| `multi-machine-cut-misses-fsync` | Confirmed, and still open. On three agents at 10 writes a second, `remote_write` lost a write in only 1 of 5 rounds of `cluster-power-cut`. The counts are true, but the fault is weaker than on one machine. A delay of the fsyncs beyond the cut's lead of 200 ms is the fix to try |
+| `site-cut-keeps-store-files` | Refuted. Under `strace`, the Sentinels of Redis 6.2 and 8.8 and Valkey 9.1 synced before and after renaming their file, and then answered a request for a vote. etcd synced its log before it answered a write. Neither has promised anything in unsynced bytes |
+| The volume ages each write, and Linux each file | No false loss. After 45 s at 50 writes a second, a cut of Redis with `appendfsync no` lost 1,522 writes, or 30.4 s. Linux can keep a file dirty for 35 s. With its rule, a fault at a fixed time could follow a writeback in every round, and hide the loss |
+| Redis 6.2 loses a `CONFIG REWRITE` in a power cut | It can: `strace` shows no sync after the rename. The built-in manager may then find an older term on a node, but it ranks candidates by the term in their data. Five rounds cut the replicas or all nodes right at a promotion, under `appendfsync always`, and lost nothing. Two were inconclusive, with an unread primary and with the former primary re-elected. Whether a cut undid a rename was not recorded |
+| `remote-acl-file-unchecked` | A capture shows whether each replica follows. With files alone, an unread rule that denies all replicas also blocks every commit under the settings that can get a `yes`. One round of PostgreSQL that refused one standby's connections until the primary's kill lost nothing. A standby that is denied for good, together with a second fault, was not run |
+| `upgrade-settings-not-compared` | One `rolling-upgrade` from Redis 6.2 to 8.8 was `zero_loss`, and its report named both versions. A new version's defaults are part of the upgrade under test, and comparing them would make an ordinary upgrade inconclusive. No upgrade with an unsafe new default was at hand |
 
 ## Only reasoned
 
@@ -15,19 +22,5 @@
 |---|---|
 | `patroni-failback-low-count` | The true loss was within the bounds, and the count was not called exact. See [ack-origins.md](../ack-origins.md#cost) |
 | `clock-sync-required` | It makes a round inconclusive, never clean. Round trips cannot prove a skew below their own length, so distant machines need synchronized clocks, as the manual says |
-| `slow-restart-under-two-seconds` | The verdict is true for the failover that happened, and a start within 2 s also occurs in production |
-| `upgrade-settings-not-compared` | A new version's defaults are part of the upgrade under test, and its version is recorded. Comparing them would make an ordinary upgrade inconclusive |
-| `site-cut-keeps-store-files` | etcd syncs its log before it answers, and a Sentinel its file before it votes, so neither has promised anything in unsynced bytes |
-| `remote-acl-file-unchecked` | A capture shows whether each replica follows. With files alone, an unread rule that denies all replicas also blocks every commit under the settings that can get a `yes`. One that denies only some was not examined |
 | A capture ignores the number of Sentinels | The answer names `failover.manager`, which is one or three Sentinels. Five cannot be run, so withholding a `yes` would leave no remedy |
 | A split vote outlasts the deadline | lossmeter's own `failover-timeout` allows two repeats. With the user's, the outage is production's too |
-| The volume ages each write, and Linux each file | The volume always loses the last 30 s, which is near Linux's worst case. With Linux's rule, a fault at a fixed time could follow a writeback in every round, and hide the loss |
-
-## Open
-
-| Lead | What a fix needs |
-|---|---|
-| `probe-misses-partial-stall` | The server's waiting sessions must be matched with the worker's connections. No step of lossmeter stalls only some of them |
-| `stale-origin-reelection` | A query with each write, which was [rejected](../ack-origins.md#stale-origins) |
-| `throttle-gap-single-connection` | A second session, which a server at its limit does not have. The rules on load bound that gap to 2 s |
-| Under repmgr, a cause omitted that the former primary went on acknowledging | Not examined. No count depends on it |

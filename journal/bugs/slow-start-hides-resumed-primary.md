@@ -17,3 +17,15 @@ the start took 9 and 11 s. The 2 s now limit the start itself, until the node's 
 start time is its own, so those rounds stay conclusive.
 
 **Test.** `EvidenceRulesTest.slowStartMustNotCostAPrimaryItsRole`. Two of its cases were seen to fail without the second fix.
+
+## A slow power cut
+
+**Found by** a developer (a model), who ran the suspect `slow-restart-under-two-seconds` on Redis with a detection timeout of 1 s.
+
+**Symptom.** On an overloaded machine, lossmeter needed 2.4 s to complete the cut. A replica was promoted as the restart began, and the round was `zero_loss`.
+
+**Fix.** The 2 s also limit the step that ends the primary, on every database, because that time is lossmeter's own. The same recording's round is now `fault_interrupted`.
+
+**Not changed.** Its other two rounds restarted the node 1.1 and 0.7 s after the cut began, and stay `zero_loss`. No machine returns from a power cut that fast, so a tool with that timeout promotes a replica in production too.
+
+**Test.** `EvidenceRulesTest.slowPowerCutMustNotCostAPrimaryItsRole`.

@@ -45,25 +45,47 @@ record StepTimingRules(RoundObservation round, List<RoleObservation> roles, Role
   }
 
   /**
-   * Under {@code restart_as_primary}, a primary that restarts at once keeps its role. A slow start
-   * replaces that with a harmless failover. A real server's start time is its own behavior.
+   * Under {@code restart_as_primary}, a primary that restarts at once keeps its role. A slow exit
+   * or start replaces that with a harmless failover. A real server's start time is its own
+   * behavior.
    */
   void checkImmediateRestart(JsonNode settings, Reasons reasons) {
     StepObservation reference = round.findReferenceStep().orElse(null);
-    if (reference == null
-        || !settings.at("/failover/restart_as_primary").asBoolean()
-        || !settings.at("/database/type").asText().equals("builtin")) {
+    if (reference == null || !settings.at("/failover/restart_as_primary").asBoolean()) {
       return;
     }
     String primary =
         history.findLastPrimary(reference.startMillis()).map(RoleObservation::node).orElse("");
-    round.steps().stream()
-        .skip(round.steps().indexOf(reference))
-        .takeWhile(step -> !step.action().equals("wait"))
-        .filter(step -> step.action().equals("restart") && step.countEffects(primary) > 0)
-        .findFirst()
-        .filter(restart -> hasSlowStart(primary, reference.startMillis(), restart))
-        .ifPresent(restart -> reasons.add(ReasonDetail.SLOW_START, primary, restart.name()));
+    StepObservation restart =
+        round.steps().stream()
+            .skip(round.steps().indexOf(reference))
+            .takeWhile(step -> !step.action().equals("wait"))
+            .filter(step -> step.action().equals("restart") && step.countEffects(primary) > 0)
+            .findFirst()
+            .orElse(null);
+    if (restart == null) {
+      return;
+    }
+    if (settings.at("/database/type").asText().equals("builtin")
+        && hasSlowStart(primary, reference.startMillis(), restart)) {
+      reasons.add(ReasonDetail.SLOW_START, primary, restart.name());
+    }
+    long exitMillis = measureExitMillis(reference);
+    if (exitMillis > MAX_START_MILLIS
+        && history
+            .listPromotions(reference.startMillis(), restart.startMillis() + MAX_START_MILLIS)
+            .stream()
+            .anyMatch(promotion -> !promotion.node().equals(primary))) {
+      reasons.add(ReasonDetail.STEP_DELAYED, restart.name(), exitMillis);
+    }
+  }
+
+  /** Returns how long lossmeter took to end the targets of {@code step}, or 0 if it ended none. */
+  private static long measureExitMillis(StepObservation step) {
+    Long endMillis = step.endMillis();
+    return endMillis != null && step.hasImpact(Impact.EXIT) && !step.properties().external()
+        ? endMillis - step.startMillis()
+        : 0;
   }
 
   /**

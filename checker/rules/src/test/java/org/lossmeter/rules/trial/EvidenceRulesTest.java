@@ -623,6 +623,30 @@ class EvidenceRulesTest {
     assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 8400, true", "true, 8000, false", "false, 8400, false"})
+  void slowPowerCutMustNotCostAPrimaryItsRole(
+      boolean resumes, long cutEndMillis, boolean expected) {
+    databaseType = "redis";
+    restartAsPrimary = resumes;
+    steps.set(
+        0,
+        ObservationFactory.createStep(
+            "fault",
+            "power-cut",
+            List.of(OLD),
+            List.of(),
+            6_000,
+            cutEndMillis,
+            StepObservation.Status.APPLIED,
+            "",
+            List.of(StepEffect.ofProcess(OLD, 1))));
+    steps.add(createStep("last", "restart", 8_500, List.of(), StepEffect.ofProcess(OLD, 1)));
+    observeRole(9_500, OLD, NodeRole.REPLICA, 1);
+
+    assertThat(findReasons().containsKey(Reason.FAULT_INTERRUPTED)).isEqualTo(expected);
+  }
+
   private void addEarlierStep(String action, List<String> targets, String faultAction) {
     steps.set(
         0,
