@@ -51,6 +51,14 @@ public final class Fingerprints {
   /** The prefix of the servers' settings that summarize the user's files. */
   private static final String CONFIGURATION_PREFIX = "configuration.";
 
+  /** The digests change with any edit, and the upgrade's version belongs to a fault. */
+  private static final Set<String> IGNORED_SETTINGS =
+      Set.of(
+          ServerObservation.SQL_DIGEST,
+          ServerObservation.APPLICATION_DIGEST,
+          ServerObservation.TOOL_DIGEST,
+          ServerObservation.UPGRADE_VERSION);
+
   private Fingerprints() {}
 
   /** {@code settings} are the recorded settings of {@code trial}. */
@@ -187,8 +195,9 @@ public final class Fingerprints {
     ServerSummary firstServers = first.servers();
     ServerSummary secondServers = second.servers();
     if (firstServers == null || secondServers == null) {
-      return first.profile().equals(second.profile())
-          || first.planned().source().equals(second.planned().source());
+      return (first.profile().equals(second.profile())
+              || first.planned().source().equals(second.planned().source()))
+          && mayMatchClients(first, second);
     }
     boolean contractsObserved =
         !firstServers.commitContracts().isEmpty() && !secondServers.commitContracts().isEmpty();
@@ -205,7 +214,10 @@ public final class Fingerprints {
   private static boolean mayMatchPlans(Fingerprint first, Fingerprint second) {
     Fingerprint.Planned firstPlan = first.planned();
     Fingerprint.Planned secondPlan = second.planned();
-    if (!agreeOnSharedKeys(firstPlan.settings(), secondPlan.settings(), key -> true)) {
+    if (!agreeOnSharedKeys(
+        firstPlan.settings(),
+        secondPlan.settings(),
+        key -> EffectivePlans.hasEffect(firstPlan, key))) {
       return false;
     }
     if (firstPlan.serverSettings() == null || secondPlan.serverSettings() == null) {
@@ -217,7 +229,9 @@ public final class Fingerprints {
             secondPlan.serverSettings(),
             name -> !(isReported(name, first) && isReported(name, second)))
         && (firstPlan.replications().equals(secondPlan.replications())
-            || !Collections.disjoint(firstPlan.replications(), secondPlan.replications()));
+            || !Collections.disjoint(
+                EffectivePlans.listReplications(firstPlan),
+                EffectivePlans.listReplications(secondPlan)));
   }
 
   private static boolean isReported(String name, Fingerprint fingerprint) {
@@ -237,8 +251,7 @@ public final class Fingerprints {
     Predicate<String> comparable =
         name ->
             !name.startsWith(CONFIGURATION_PREFIX)
-                && !name.equals(ServerObservation.SQL_DIGEST)
-                && !name.equals(ServerObservation.APPLICATION_DIGEST)
+                && !IGNORED_SETTINGS.contains(name)
                 && Stream.of(firstValues, secondValues)
                     .flatMap(values -> values.getOrDefault(name, List.of()).stream())
                     .noneMatch(ServerSummary.UNKNOWN_VALUE::equals);

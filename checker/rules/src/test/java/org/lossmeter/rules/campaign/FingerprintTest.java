@@ -55,6 +55,16 @@ class FingerprintTest {
       'failover': {'manager': 'external', 'detection_timeout': '%s'} | 3s    | 4s     | NOT_YET
       'failover': {'manager': 'command', 'detection_timeout': '%s'} | 3s     | 4s     | NOT_YET
       'database': {'configuration': 'a'}, 'failover': {'manager': 'tool', 'detection_timeout': '%s'} | 3s | 4s | NOT_YET
+      'database': {'type': 'builtin', 'group_commit_interval': '%s'} | 5ms   | 20ms   | YES
+      'database': {'type': 'mariadb', 'group_commit_interval': '%s'} | 5ms   | 20ms   | NOT_YET
+      'replication': {'ack_point': 'receive', 'fsync_interval': '%s'} | 1s   | 2s     | YES
+      'replication': {'ack_point': 'fsync', 'fsync_interval': '%s'} | 1s     | 2s     | NOT_YET
+      'database': {'type': 'mariadb'}, 'replication': {'ack_point': 'receive', 'fsync_interval': '%s'} | 1s | 2s | NOT_YET
+      'database': {'type': 'mysql'}, 'failover': {'manager': 'builtin', 'toggle_semi_sync': %s} | true | false | YES
+      'database': {'type': 'redis'}, 'failover': {'manager': 'builtin', 'toggle_semi_sync': %s} | true | false | NOT_YET
+      'database': {'nodes': 3}, 'replication': {'mode': '%s'}       | sync   | semi-sync | YES
+      'database': {'nodes': 2}, 'replication': {'mode': '%s'}       | sync   | semi-sync | NOT_YET
+      'database': {'nodes': 3}, 'replication': {%s}                 | 'mode': 'sync' | 'mode': 'semi-sync', 'wait_count': 2 | NOT_YET
       'load': {'retries': %s}                                       | 0      | 3      | YES
       """)
   void lossBlocksAnotherNameUnlessASettingOfTheSystemDiffers(
@@ -90,6 +100,9 @@ class FingerprintTest {
     "configuration.added,1,NOT_YET",
     "configuration.overridden,1,NOT_YET",
     "load_sql_sha256,1,NOT_YET",
+    "failover_tool_sha256,1,NOT_YET",
+    "failover_tool_version,1,YES",
+    "upgrade_version,1,NOT_YET",
     "configuration.digest,0,YES",
     "sync_binlog,1,YES"
   })
@@ -182,6 +195,15 @@ class FingerprintTest {
     }
     pool.addTrial(profile, Expectation.ZERO_LOSS, List.of(FingerprintTest::loseUnobserved))
         .assertResult(LOSS, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"close,NOT_YET", "cancel,YES"})
+  void unobservedLossMatchesOnlyThePlannedClients(String losingAction, Answer expected) {
+    String template = "{'load': {'on_timeout': '%s'}}";
+    pool.useSettings(template.formatted("close")).addCleanTrial();
+    pool.useSettings(template.formatted(losingAction));
+    addOtherProfile(FingerprintTest::loseUnobserved).assertResult(LOSS, expected);
   }
 
   @Test
