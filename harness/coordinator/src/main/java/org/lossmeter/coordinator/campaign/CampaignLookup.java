@@ -23,7 +23,7 @@ public final class CampaignLookup {
   /**
    * Registers {@code fresh} as a campaign without an inventory, and returns its first manifest.
    *
-   * @throws UsageException if its ID is in use
+   * @throws UsageException if its ID is in use, or the state directory is not writable
    */
   public static CampaignManifest createLocalCampaign(CampaignIdentity fresh) throws IOException {
     requireUndamaged(fresh, StateDirectory.listDamagedIds());
@@ -44,7 +44,9 @@ public final class CampaignLookup {
                               ? "pass its directory as --output"
                               : "pass its --inventory"));
             });
-    StateDirectory.tryMergeManifest(fresh.createManifest());
+    if (!StateDirectory.tryMergeManifest(fresh.createManifest())) {
+      throw StateDirectory.createUnwritableException();
+    }
     return fresh.createManifest();
   }
 

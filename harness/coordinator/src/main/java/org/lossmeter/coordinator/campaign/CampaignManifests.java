@@ -56,6 +56,11 @@ public final class CampaignManifests {
     // This run may have another --bound than the earlier ones.
     manifest = mergeCopies(local).orElse(manifest).withLabels(context.identity().toLabels());
     queue.getFindings().addManifest(manifest);
+    if (!StateDirectory.tryRecordOutputDirectory(manifest.campaignId(), context.directory())
+        && context.getFleet().isLocal()
+        && !isComplete()) {
+      throw StateDirectory.createUnwritableException();
+    }
     if (local.filter(copy -> !manifest.isNewerThan(copy)).isPresent()
         || (isComplete() && !manifest.open())) {
       queue.setUnlistedAgents(manifest.unlistedAgents());
@@ -243,13 +248,13 @@ public final class CampaignManifests {
     }
   }
 
-  /** An account without a writable home directory can still run campaigns. */
+  /** The agents or the output directory keep what the state directory cannot. */
   private void storeLocalCopies() throws IOException {
     if (!(StateDirectory.tryMergeManifest(manifest) && StateDirectory.findPath().isAbsolute())
         && !stateFailureLogged) {
       stateFailureLogged = true;
       context.logLine(
-          "Warning: cannot record the campaign in %s, so --resume cannot tell its directory from an older backup. Set XDG_STATE_HOME to a writable directory."
+          "Warning: cannot record the campaign in %s, so --resume cannot tell its directory from an older backup. Keep that directory in place until a later campaign or report has read its findings. Set XDG_STATE_HOME to a writable directory."
               .formatted(StateDirectory.findPath()));
     }
     JsonFiles.writeDurably(context.directory().resolve(FILE_NAME), manifest);

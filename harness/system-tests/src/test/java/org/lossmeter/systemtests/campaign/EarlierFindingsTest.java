@@ -46,6 +46,35 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
     readReport(0, "sunday", "wednesday", "--require=yes");
   }
 
+  /** The restored copy stands for a volume that filled up before the loss. */
+  @Test
+  void lossThatTheStateDirectoryCouldNotStoreIsReadFromItsOutputDirectory() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanCampaign("sunday");
+    startCollection("monday", "monday").awaitExit(5);
+    byte[] earlierManifest = Files.readAllBytes(directory.resolve(STATE_MANIFEST));
+    runLosingCampaign();
+    Files.write(directory.resolve(STATE_MANIFEST), earlierManifest);
+
+    readReport(5, "sunday", "--require=yes");
+    deleteDirectory("monday");
+
+    assertThat(
+            readReport(5, "sunday", "--require=yes").at("/scope/known_losses/0/lost_count").asInt())
+        .isEqualTo(7);
+  }
+
+  @Test
+  void campaignWithoutAnInventoryNeedsAWritableStateDirectory() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    // A directory in place of the temporary file makes the write fail, even for root.
+    Path blocker = Files.createDirectories(directory.resolve(STATE_MANIFEST + ".tmp"));
+
+    assertThat(fixture.runCommand(2, "campaign", "campaign.yaml", "--id=monday", "--output=monday"))
+        .contains("later campaigns would not know this one's findings");
+    assertThat(blocker.resolveSibling("monday.json")).doesNotExist();
+  }
+
   @Test
   void campaignCopiesAKnownLossToNewAgentsAndItsStateDirectory() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
