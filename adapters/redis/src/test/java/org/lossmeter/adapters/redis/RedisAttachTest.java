@@ -89,10 +89,9 @@ class RedisAttachTest {
 
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                cluster.assertAttachRefused(
-                    "database-2 has a replica of its own", login, SMALL_LOAD));
+        .until(() -> connector.queryInfo(NODE_2).getNumber("connected_slaves") > 0);
+
+    cluster.awaitAttachRefusal("database-2 has a replica of its own", login, SMALL_LOAD);
   }
 
   @Test
