@@ -1,5 +1,6 @@
 package org.lossmeter.rpc;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,8 +11,11 @@ import static org.lossmeter.network.TestSockets.connectTo;
 import static org.lossmeter.network.TestSockets.createRule;
 
 import io.netty.channel.EventLoopGroup;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
@@ -30,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lossmeter.common.Endpoint;
+import org.lossmeter.common.KnownIssue;
 import org.lossmeter.network.EventLoops;
 import org.lossmeter.network.LinkRule;
 
@@ -97,6 +102,27 @@ public class RpcTest {
     assertThat(api.repeatRule(rule, 2).join()).containsExactly(rule, rule);
     assertThat(api.echoBytes(bytes).join()).isEqualTo(bytes);
     assertThat(api.echoBytes(null).join()).isNull();
+  }
+
+  /** A trial's processes connect without a TLS context. */
+  @Test
+  void tokenIsUnreadableOnTheNetwork() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Endpoint address = new Endpoint(HOST, listener.getLocalPort());
+      CompletableFuture<Void> unused =
+          RpcClient.create(TestApi.class, address, null, HANDSHAKE, group)
+              .getProxy()
+              .withholdReply();
+      try (Socket connection = listener.accept()) {
+        DataInputStream input = new DataInputStream(connection.getInputStream());
+        String request = new String(input.readNBytes(input.readInt()), ISO_8859_1);
+
+        KnownIssue.expectFailure(
+            "plaintext-trial-traffic",
+            "not to contain",
+            () -> assertThat(request).doesNotContain(HANDSHAKE.token()));
+      }
+    }
   }
 
   @Test
