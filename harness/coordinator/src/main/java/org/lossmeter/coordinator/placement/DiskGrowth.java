@@ -28,11 +28,12 @@ public record DiskGrowth(double initialShare, Duration growthDuration, Duration 
     return initialShare + (1 - initialShare) * progress;
   }
 
-  /** Returns by how much the share rises in {@code interval} of load. */
+  /**
+   * Returns by how much the share rises in {@code interval} of load, at the mean rate of the whole
+   * trial. The bound's own slope is no estimate: it is near 0 for a trial of few rounds.
+   */
   public double computeShareIncrease(Duration interval) {
-    return (1 - initialShare)
-        * (double) interval.toMillis()
-        / Math.max(1, growthDuration.toMillis());
+    return (double) interval.toMillis() / Math.max(1, growthDuration.toMillis());
   }
 
   /** Returns the age at which the trial's files are expected to be deleted. */

@@ -109,6 +109,29 @@ class StaggeredStartsTest {
     assertThat(cancelledIds).isEmpty();
   }
 
+  @Test
+  void stopsAnOverdueAttemptWhoseBoundHasNoSlope() {
+    Start start = startShortTrial();
+    Duration overdueTime = Duration.ofMinutes(10);
+    long reservedBytes = start.placement().sumResources().diskBytes();
+
+    reportDisks(1, reservedBytes + reservedBytes / 10);
+
+    assertThat(admission.listExcessTrialIds(id -> true, overdueTime))
+        .containsExactly(start.trial().id());
+  }
+
+  private Start startShortTrial() {
+    List<CampaignTrial> queued =
+        new ArrayList<>(
+            CampaignPlanTest.loadPlan(
+                    "{faults: [kill-9], repeats: 1, profiles: {a: {}}, settings: {load: {clients: 8, rate: 1500, duration: 60s, payload_bytes: 600}, fault.count: 6, fault.varied: false}}")
+                .trials());
+    reportDisks(1, 1L << 30);
+    startAttempts(queued, Duration.ZERO);
+    return running.get(0).start;
+  }
+
   /** Each attempt holds its files for {@code overrun} longer than estimated. */
   private void runCampaign(int repeats, int machineCount, double trialsPerDisk, Duration overrun) {
     CampaignPlan plan =
