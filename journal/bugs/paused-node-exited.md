@@ -6,3 +6,7 @@
 The round rightly got `unplanned_database_fault`.
 
 **Cause.** Unknown. Other trials and tests ran on the same machine. It was seen once, so it has no fix and no test.
+
+**Not reproduced.** A later trial stopped and continued the built-in primary 660 times at 3,000 writes/s, and paused it until its failover in 12 rounds. No node exited, and every round was `zero_loss`.
+Neither did one in the 120 rounds of [the oracle's full-size run](../oracle-at-full-size.md). A stopped process can exit only by SIGKILL, or after SIGCONT. The parent-death signal is no explanation, because that build
+already started all processes from one permanent thread. The exit code was not kept.

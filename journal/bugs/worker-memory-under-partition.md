@@ -27,3 +27,11 @@ memory error, but two cores could not offer that load. The other three queues we
 
 **Tests.** `QueueBudgetTest`, `QueueMemoryTest`, `WriteQueueTest` and `ApplicationLoadTest.sendsNoRequestWhileUnansweredWritesHoldTheMemoryBudget`. They replace the expected failure in
 `RoleCommandsTest`, which asked for a higher limit.
+
+## Two later leads
+
+**Refuted: resent writes ignore backpressure.** They do, but a connection resends only what its predecessor had accepted under backpressure. Retries exist only on SQL databases, where that is 48 KiB and the writes in flight, and both copies
+count against the budget. On PostgreSQL, 40 clients with 16 KB payloads and 100 retries timed out every second through a stall of 25 s. The worker peaked at 128 MB, and all 6,553 writes were acknowledged and present.
+
+**Unchanged: an agent's trials share one budget.** That is what bounds the agent. If one trial uses it up, another's impaired link gets backpressure at 32 KiB, which slows that link and changes no count. The budget is a third of
+the agent's heap, or 341 MiB without an inventory, and a link holds at most 16 MiB when delayed and 1 MiB when stalled. It therefore takes over 20 full delayed links at once. This is arithmetic; no run was made.
