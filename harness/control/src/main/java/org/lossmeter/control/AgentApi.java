@@ -227,6 +227,12 @@ public interface AgentApi {
   /** Reads the clock with which this machine's processes stamp their events. */
   CompletableFuture<Uptime> readUptime();
 
+  /**
+   * Returns false if the machine's disk, or its path to one of the agents {@code peers}, has not
+   * worked for 2 s. After 90 s of that, or a failed write, the attempt's processes report a fault.
+   */
+  CompletableFuture<Boolean> probeMachine(String attemptId, List<Endpoint> peers);
+
   CompletableFuture<PowerClock> readPowerClock(String attemptId);
 
   /**

@@ -92,6 +92,7 @@ public final class Deployment {
   private final HookRunner hooks;
   private final CleanupFailures cleanupFailures;
   private final FaultApplier faults;
+  private final MachineHealth health;
   private final Runnable changeListener;
   private final AtomicInteger controllerGeneration = new AtomicInteger();
   private volatile boolean stopped;
@@ -119,6 +120,12 @@ public final class Deployment {
             .map(ProcessPlan::agent)
             .collect(Collectors.toSet());
     this.files = files;
+    this.health =
+        new MachineHealth(
+            files.getStateFile().resolveSibling("disk-probe"),
+            () -> processes.values().forEach(ManagedProcess::recordDiskFailure),
+            this::markMachineLost,
+            System::nanoTime);
     this.options = context.options();
     this.cleanupFailures = context.cleanupFailures();
     LocalConfiguration configuration = LocalConfiguration.load(options.localConfigurationFile());
@@ -211,6 +218,7 @@ public final class Deployment {
 
   void stopProcesses() throws IOException {
     stopped = true;
+    health.stopChecks();
     hooks.stopHooks();
     retireProcesses(processes.values());
     network.stopLinks();
@@ -288,6 +296,11 @@ public final class Deployment {
 
   public LinkFaults getLinks() {
     return links;
+  }
+
+  /** See {@link org.lossmeter.control.AgentApi#probeMachine}. */
+  public CompletableFuture<Boolean> probeMachine(List<Endpoint> peers) {
+    return health.probeMachine(peers.stream().filter(plan.getAgents()::contains).toList());
   }
 
   /** See {@link ManagedProcess#markMachineLost}. */
@@ -410,6 +423,8 @@ public final class Deployment {
   }
 
   private void handleExit(ProcessConfiguration exited) {
+    // If the disk has ended the controller, no probe would find that.
+    health.checkDisk();
     network.getLinkControl().discardFrom(exited.name());
     if (plan.getProcess(exited.name()).role() == Role.WORKER) {
       releases.add(ReservationRelease.releaseUnsent(exited, dialer, loop));

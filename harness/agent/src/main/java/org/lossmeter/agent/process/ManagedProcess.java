@@ -122,8 +122,8 @@ public final class ManagedProcess {
   }
 
   /**
-   * A signal to the agent may also have ended this process, so no later failure is the database's.
-   * A ledger node outlasts that signal, or else reports its own absence.
+   * Reports this process's machine as lost, so that no later failure is the database's. A ledger
+   * node reports its own absence.
    */
   public void markMachineLost() {
     machineLost = getRole() != Role.LEDGER;
@@ -351,6 +351,11 @@ public final class ManagedProcess {
         .map(Incarnation::getStops)
         .mapToLong(StopTracker::getUnplannedSampleCount)
         .sum();
+  }
+
+  /** A disk that fails writes for another reason has the consequences of a full one. */
+  public void recordDiskFailure() {
+    fullDiskSampleCount.incrementAndGet();
   }
 
   public boolean wasDiskFull() {

@@ -511,6 +511,12 @@ public final class AgentService implements AgentApi {
   }
 
   @Override
+  public CompletableFuture<Boolean> probeMachine(String attemptId, List<Endpoint> peers) {
+    return callAsync(() -> getDeployment(attemptId))
+        .thenCompose(deployment -> deployment.probeMachine(peers));
+  }
+
+  @Override
   public CompletableFuture<String> exportRows(String attemptId, String node) {
     return callAsync(
         () -> getFiles(attemptId).storeRows(getDeployment(attemptId).getDatabase().scanNode(node)));

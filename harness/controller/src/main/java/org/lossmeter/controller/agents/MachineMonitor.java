@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Failures;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
@@ -22,7 +23,8 @@ import org.lossmeter.settings.AttemptPlan;
 
 /**
  * Tells a failure of the database from one of the machines that an operation needs. An operation
- * has failed only by a reply, or by a timeout during which those machines answered.
+ * has failed only by a reply, or by a timeout during which those machines answered. A machine whose
+ * disk stalls, or that cannot reach another of them, counts as silent.
  */
 public final class MachineMonitor {
   /** The interval between the probes of an agent, and the timeout of each. */
@@ -187,9 +189,19 @@ public final class MachineMonitor {
             .map(
                 agent ->
                     timers
-                        .awaitReply(agent.readUptime(), PROBE_INTERVAL)
-                        .handle((uptime, failure) -> failure == null)
+                        .awaitReply(agent.probeMachine(listPeers(agent, needed)), PROBE_INTERVAL)
+                        .handle((healthy, failure) -> failure == null && healthy)
                         .thenAccept(replied -> recordProbe(agent, replied))));
+  }
+
+  private List<Endpoint> listPeers(AgentPort agent, List<AgentPort> needed) {
+    return agents.listNonLedgerProcesses().stream()
+        .filter(
+            process ->
+                needed.contains(agents.getHost(process)) && !agents.getHost(process).equals(agent))
+        .map(process -> plan.getProcess(process).agent())
+        .distinct()
+        .toList();
   }
 
   private void recordProbe(AgentPort agent, boolean replied) {

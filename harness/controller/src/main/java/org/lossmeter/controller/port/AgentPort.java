@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ExpectedRows;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptStatus;
 import org.lossmeter.control.BoundStep;
@@ -62,6 +63,9 @@ public interface AgentPort {
   CompletableFuture<Void> finishWorkers();
 
   CompletableFuture<Uptime> readUptime();
+
+  /** See {@link org.lossmeter.control.AgentApi#probeMachine}. */
+  CompletableFuture<Boolean> probeMachine(List<Endpoint> peers);
 
   CompletableFuture<PowerClock> readPowerClock();
 

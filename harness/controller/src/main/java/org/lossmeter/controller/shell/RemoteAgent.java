@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ExpectedRows;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AgentApi;
 import org.lossmeter.control.AgentClient;
@@ -154,6 +155,11 @@ final class RemoteAgent implements AgentPort {
   @Override
   public CompletableFuture<PowerClock> readPowerClock() {
     return agent.readPowerClock(attemptId);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeMachine(List<Endpoint> peers) {
+    return agent.probeMachine(attemptId, peers);
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ExpectedRows;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
@@ -65,6 +66,11 @@ final class FakeAgent implements AgentPort {
 
   final SegmentList segments = new SegmentList();
   boolean segmentsWritable = true;
+
+  /** The reply to {@link #probeMachine}. */
+  boolean healthy = true;
+
+  List<Endpoint> probedPeers = List.of();
   boolean segmentsReadable = true;
 
   /** Like {@link #segmentsWritable}, but evaluated at each request. */
@@ -337,6 +343,12 @@ final class FakeAgent implements AgentPort {
   @Override
   public CompletableFuture<Void> finishWorkers() {
     return handleRequest(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeMachine(List<Endpoint> peers) {
+    probedPeers = peers;
+    return handleDelayedRequest().thenApply(unused -> healthy);
   }
 
   @Override

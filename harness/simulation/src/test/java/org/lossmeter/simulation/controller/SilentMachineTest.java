@@ -41,6 +41,29 @@ class SilentMachineTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void restoreFailsOnlyWhileTheDisksAndPathsOfItsMachinesWork(boolean recovers) {
+    FakeAgent managerAgent = trial.moveToOwnAgent("failover-manager");
+    trial.cluster.restoreFailure = timeout;
+    trial.runAt(
+        12_000,
+        () -> {
+          silenced = true;
+          managerAgent.healthy = false;
+        });
+    trial.runAt(
+        150_000,
+        () -> {
+          managerAgent.healthy = true;
+          trial.cluster.restoreFailure = recovers ? null : timeout;
+        });
+
+    assertOutcome(recovers, RoundsFailure.Kind.RESTORE);
+    assertThat(managerAgent.probedPeers)
+        .containsExactly(trial.getPlan().getProcess("database-1").agent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void readFailsOnlyWhileItsMachinesAnswer(boolean recovers) {
     trial.readListener =
         () -> {

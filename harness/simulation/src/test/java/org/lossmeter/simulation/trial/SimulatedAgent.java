@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.ExpectedRows;
+import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Event;
 import org.lossmeter.control.AttemptProgress;
 import org.lossmeter.control.AttemptStatus;
@@ -257,6 +258,11 @@ final class SimulatedAgent implements AgentPort, ProgressPort {
   public CompletableFuture<PowerClock> readPowerClock() {
     long nanos = environment.getSimulator().getNowNanos();
     return CompletableFuture.completedFuture(new PowerClock("boot", nanos, nanos, lastCutNanos));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeMachine(List<Endpoint> peers) {
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override
