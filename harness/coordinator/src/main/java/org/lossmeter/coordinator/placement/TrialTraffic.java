@@ -35,7 +35,7 @@ public record TrialTraffic(
     if (databaseCount == 0 || countProcesses(processes, Role.DATABASE) == 0) {
       return 0;
     }
-    long remoteWorkerCount = workerCount - countProcesses(processes, Role.WORKER);
+    long remoteWorkerCount = (long) workerCount - countProcesses(processes, Role.WORKER);
     return MachineRequirements.DESCRIPTORS_PER_RELAYED_CONNECTION
         * remoteWorkerCount
         * connectionCount
