@@ -204,11 +204,21 @@ public final class Fingerprints {
     return mayMatchServers(firstServers, secondServers)
         && !differInFilesAndWaitCount(first, second)
         && (contractsObserved
-            ? List.of(
-                    firstServers.commitContracts(),
-                    removeApplications(firstServers.commitContracts()))
-                .contains(secondServers.commitContracts())
+            ? mayMatchContracts(firstServers, secondServers)
             : mayMatchClients(first, second));
+  }
+
+  /** An application stays the same as long as it keeps its name or its digest. */
+  private static boolean mayMatchContracts(ServerSummary first, ServerSummary second) {
+    List<String> digests =
+        second.settings().getOrDefault(ServerObservation.APPLICATION_DIGEST, List.of());
+    boolean sameProgram =
+        first.settings().getOrDefault(ServerObservation.APPLICATION_DIGEST, List.of()).stream()
+            .anyMatch(digests::contains);
+    List<CommitContract> contracts = second.commitContracts();
+    return first.commitContracts().equals(contracts)
+        || removeApplications(first.commitContracts())
+            .equals(sameProgram ? removeApplications(contracts) : contracts);
   }
 
   private static boolean mayMatchPlans(Fingerprint first, Fingerprint second) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.lossmeter.common.Json;
 import org.lossmeter.recording.observation.CommitContract;
 import org.lossmeter.recording.observation.ReplicationObservation;
+import org.lossmeter.recording.observation.ServerObservation;
 import org.lossmeter.result.Answer;
 import org.lossmeter.result.CampaignScope;
 import org.lossmeter.result.Expectation;
@@ -256,6 +257,26 @@ class FingerprintTest {
               attempt.onlyApplicationLoss = onlyApplicationLoss;
             })
         .assertResult(LOSS, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"payments, same, NOT_YET", "payments, other, YES", "orders, other, NOT_YET"})
+  void applicationsOwnLossFollowsItsNameAndItsProgram(
+      String application, String digest, Answer expected) {
+    pool.useSettings(FILES).addTrial(attempt -> observeProgram(attempt, application, digest));
+    addOtherProfile(
+            attempt -> {
+              observeProgram(attempt, "orders", "same");
+              attempt.loseWrites();
+              attempt.onlyApplicationLoss = true;
+            })
+        .assertResult(LOSS, expected);
+  }
+
+  private static void observeProgram(Attempt attempt, String application, String digest) {
+    observeApplication(attempt, application);
+    attempt.servers =
+        attempt.servers.withSettings(Map.of(ServerObservation.APPLICATION_DIGEST, List.of(digest)));
   }
 
   private static void observeApplication(Attempt attempt, String application) {
