@@ -491,6 +491,31 @@ class DiagnosisTest {
     assertThat(findMechanisms("failover.manager=external")).isEqualTo(expected);
   }
 
+  /** The steps begin 1.9 s before the last ack. */
+  @ParameterizedTest
+  @CsvSource({
+    "1s, outbound, 100ms, stale_candidate",
+    "1s, inbound, 100ms, ''",
+    "100ms, outbound, 1s, ''",
+    "1s, outbound, 1s, ''",
+    "5s, outbound, 3s, ''"
+  })
+  void findsStaleReplicaThatWasDelayedMoreThanTheOther(
+      String successorDelay, String direction, String otherDelay, String expected) {
+    failOver(12_000, "first");
+    addNamedStep("successor", "link-delay", OLD, NEW);
+    addNamedStep("other", "link-delay", OLD, OTHER);
+    String step =
+        "{name: %s, action: link-delay, target: %s, peers: [%s], direction: %s, delay: %s}";
+    String plannedSteps =
+        "fault.steps=[%s, %s, {name: fault, action: signal, signal: kill, target: primary}]"
+            .formatted(
+                step.formatted("successor", OLD, NEW, direction, successorDelay),
+                step.formatted("other", OLD, OTHER, "outbound", otherDelay));
+
+    assertThat(findMechanisms("failover.manager=external", plannedSteps)).isEqualTo(expected);
+  }
+
   @Test
   void findsLostSiteOnlyIfTheSuccessorIsInAnotherOne() {
     failOver(13_000, "second");
@@ -732,9 +757,13 @@ class DiagnosisTest {
   }
 
   private void addStep(String action, String target, String... peers) {
+    addNamedStep(action, action, target, peers);
+  }
+
+  private void addNamedStep(String name, String action, String target, String... peers) {
     steps.add(
         ObservationFactory.createStep(
-            action,
+            name,
             action,
             List.of(target),
             List.of(peers),

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.lossmeter.common.Durations;
 import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.common.fact.ActionProperties.Impact;
@@ -289,6 +290,41 @@ public record RoundFacts(
     return !readSetting("replication.mode").equals("async")
         && wasCutOff.test(replica)
         && !wasCutOff.test(peer);
+  }
+
+  /**
+   * Returns whether only delays separated {@code peer} from {@code primary} at its last ack, and
+   * they were together shorter than one that had already held back the writes to {@code replica}.
+   */
+  boolean wasDelayedLess(String primary, String peer, String replica, long untilMillis) {
+    long lastAckMillis = acks.findLastAck(primary, 0, untilMillis).orElse(untilMillis);
+    List<StepObservation> peerSteps =
+        streamLinkSteps(primary, peer, lastAckMillis)
+            .filter(step -> step.lastsBeyond(lastAckMillis - RECENT_MILLIS))
+            .toList();
+    if (isUnreachable(peer, lastAckMillis - RECENT_MILLIS)
+        || peerSteps.stream().anyMatch(step -> readDelayMillis(step) == 0)) {
+      return false;
+    }
+    long peerLagMillis = peerSteps.stream().mapToLong(this::readDelayMillis).sum();
+    return streamLinkSteps(primary, replica, lastAckMillis)
+        .filter(step -> step.lastsBeyond(lastAckMillis))
+        .filter(
+            step ->
+                !readStepField(step, "direction")
+                    .equals(step.targets().contains(primary) ? "inbound" : "outbound"))
+        .anyMatch(
+            step ->
+                Math.min(readDelayMillis(step), lastAckMillis - step.startMillis())
+                    > peerLagMillis);
+  }
+
+  /** Returns 0 unless {@code step} is a {@code link-delay} with a known delay. */
+  private long readDelayMillis(StepObservation step) {
+    String delay = readStepField(step, "delay");
+    return step.action().equals("link-delay") && !delay.isEmpty() && !delay.contains("..")
+        ? Durations.parse(delay).toMillis()
+        : 0;
   }
 
   boolean isPromotedByOperator(RoleObservation promotion) {

@@ -47,7 +47,8 @@ record StalePromotion(RoundFacts round, String node, RoleObservation successor) 
         .streamPeers(node)
         .filter(
             peer ->
-                !wasImpaired(peer)
+                (!wasImpaired(peer)
+                        || round.wasDelayedLess(node, peer, successor.node(), successor.millis()))
                     && !round.isUnreachable(peer, successor.millis())
                     && round.findRestart(peer, successor.millis()).isEmpty())
         .findFirst()
@@ -55,12 +56,13 @@ record StalePromotion(RoundFacts round, String node, RoleObservation successor) 
             peer ->
                 LossCause.of(
                     LossMechanism.STALE_CANDIDATE,
-                    "%s was promoted%s. It had been down, cut off or delayed from %s, while %s was reachable and not impaired."
+                    "%s was promoted%s. It had been down, cut off or delayed from %s, while %s was reachable and %s."
                         .formatted(
                             successor.node(),
                             byOperator ? " by an operator's step" : "",
                             node,
-                            peer),
+                            peer,
+                            wasImpaired(peer) ? "delayed less" : "not impaired"),
                     "Only the replica that was not promoted had received the lost writes.",
                     byOperator
                         ? "Compare every replica's position, and promote the one that has received the most."
