@@ -6,9 +6,9 @@
 
 **Cause.** Fingerprints compared those settings for every type, and the `replication` object as text.
 
-**Fix.** `EffectivePlans` drops them where they have no effect. The same mistake was in `failover.toggle_semi_sync` outside MySQL and MariaDB, in `fsync_interval` under `ack_point: fsync`, and in `replication.mode`,
+**Fix.** `EffectivePlans` drops them where they have no effect. The same mistake was in `failover.toggle_semi_sync` on servers that report no semi-sync setting, in `fsync_interval` under `ack_point: fsync`, and in `replication.mode`,
 which is now compared as the number of awaited replicas. Stored fingerprints are unchanged, because the reduction happens at each comparison.
 
 **Cost.** None.
 
-**Test.** `FingerprintTest.lossBlocksAnotherNameUnlessASettingOfTheSystemDiffers` has ten new rows, of which six fail without the fix. The tester's script now gets `not_yet` for both settings.
+**Test.** `FingerprintTest.lossBlocksAnotherNameUnlessASettingOfTheSystemDiffers` has eight new rows, of which five fail without the fix. `toggleSeparatesOnlyServersThatReportSemiSync` covers the flag. The tester's script now gets `not_yet` for both settings.

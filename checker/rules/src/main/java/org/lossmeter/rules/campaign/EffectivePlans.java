@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.lossmeter.common.Json;
 import org.lossmeter.result.Fingerprint;
 
@@ -14,17 +14,22 @@ import org.lossmeter.result.Fingerprint;
  * That happens at each comparison, because stored fingerprints have all of them.
  */
 final class EffectivePlans {
-  private static final Set<String> TYPES_WITH_SOURCE_FLAG = Set.of("mysql", "mariadb");
-
   private EffectivePlans() {}
 
-  /** {@code key} is one of {@code plan.settings()}. */
-  static boolean hasEffect(Fingerprint.Planned plan, String key) {
+  /** {@code key} is one of the planned settings of both fingerprints. */
+  static boolean hasEffect(String key, Fingerprint first, Fingerprint second) {
     return switch (key) {
-      case "/database/group_commit_interval" -> hasBuiltinDatabase(plan);
-      case "/failover/toggle_semi_sync" -> TYPES_WITH_SOURCE_FLAG.contains(getType(plan));
+      case "/database/group_commit_interval" -> hasBuiltinDatabase(first.planned());
+      case "/failover/toggle_semi_sync" -> reportsSemiSync(first) || reportsSemiSync(second);
       default -> true;
     };
+  }
+
+  /** Servers without such a setting have no flag to toggle. */
+  private static boolean reportsSemiSync(Fingerprint fingerprint) {
+    return Stream.ofNullable(fingerprint.servers())
+        .flatMap(servers -> servers.settings().keySet().stream())
+        .anyMatch(name -> name.contains("semi_sync"));
   }
 
   /** Returns {@code plan.replications()} with {@code wait_count} in place of {@code mode}. */
@@ -55,10 +60,6 @@ final class EffectivePlans {
   }
 
   private static boolean hasBuiltinDatabase(Fingerprint.Planned plan) {
-    return getType(plan).equals("builtin");
-  }
-
-  private static String getType(Fingerprint.Planned plan) {
-    return plan.settings().getOrDefault("/database/type", "builtin");
+    return plan.settings().getOrDefault("/database/type", "builtin").equals("builtin");
   }
 }

@@ -227,7 +227,7 @@ public final class Fingerprints {
     if (!agreeOnSharedKeys(
         firstPlan.settings(),
         secondPlan.settings(),
-        key -> EffectivePlans.hasEffect(firstPlan, key))) {
+        key -> EffectivePlans.hasEffect(key, first, second))) {
       return false;
     }
     if (firstPlan.serverSettings() == null || secondPlan.serverSettings() == null) {

@@ -61,8 +61,6 @@ class FingerprintTest {
       'replication': {'ack_point': 'receive', 'fsync_interval': '%s'} | 1s   | 2s     | YES
       'replication': {'ack_point': 'fsync', 'fsync_interval': '%s'} | 1s     | 2s     | NOT_YET
       'database': {'type': 'mariadb'}, 'replication': {'ack_point': 'receive', 'fsync_interval': '%s'} | 1s | 2s | NOT_YET
-      'database': {'type': 'mysql'}, 'failover': {'manager': 'builtin', 'toggle_semi_sync': %s} | true | false | YES
-      'database': {'type': 'redis'}, 'failover': {'manager': 'builtin', 'toggle_semi_sync': %s} | true | false | NOT_YET
       'database': {'nodes': 3}, 'replication': {'mode': '%s'}       | sync   | semi-sync | YES
       'database': {'nodes': 2}, 'replication': {'mode': '%s'}       | sync   | semi-sync | NOT_YET
       'database': {'nodes': 3}, 'replication': {%s}                 | 'mode': 'sync' | 'mode': 'semi-sync', 'wait_count': 2 | NOT_YET
@@ -75,6 +73,18 @@ class FingerprintTest {
             attempt.servers = new ServerSummary(List.of("1.0"), Map.of("fsync", List.of("on")));
     pool.useSettings("{" + template.formatted(cleanValue) + "}").addTrial(observe);
     pool.useSettings("{" + template.formatted(losingValue) + "}");
+    addOtherProfile(observe.andThen(Attempt::loseWrites)).assertResult(LOSS, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rpl_semi_sync_source_timeout,YES", "appendfsync,NOT_YET"})
+  void toggleSeparatesOnlyServersThatReportSemiSync(String reportedName, Answer expected) {
+    String template = "{'failover': {'manager': 'builtin', 'toggle_semi_sync': %s}}";
+    Consumer<Attempt> observe =
+        attempt ->
+            attempt.servers = new ServerSummary(List.of("1.0"), Map.of(reportedName, List.of("1")));
+    pool.useSettings(template.formatted(true)).addTrial(observe);
+    pool.useSettings(template.formatted(false));
     addOtherProfile(observe.andThen(Attempt::loseWrites)).assertResult(LOSS, expected);
   }
 
