@@ -346,3 +346,5 @@ One of those twelve survived, until `nodeWithAProbeThatTheFailoverLostMustHaveAl
 `runWithRetries` repeated failed assertions. It now repeats only after an `IOException`, and the tests that await a state of the servers poll that state. A refusal of an existing cluster
 fails at once if the cluster is accepted. `AdapterContractTest.asyncLosesWritesWhenALaggingReplicaIsPromoted` runs every database under `/var/tmp` instead of CI's tmpfs, as does the new rewind of an application's tables under durable settings.
 The oracle's rule for late acks is [replaced](bugs/oracle-skips-late-acks.md).
+
+`NightlyJobTest.sigtermEndsTheCampaignBeforeTheJob` finished its attempt after the signal, which raced with the campaign's stop of that attempt and failed once. It no longer finishes it, so only a forwarded signal can end the campaign.

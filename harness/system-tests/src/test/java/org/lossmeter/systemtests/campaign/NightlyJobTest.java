@@ -38,11 +38,10 @@ class NightlyJobTest extends SimulatedCampaignFixture {
   void sigtermEndsTheCampaignBeforeTheJob() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     Process job = startJob("");
-    var controller = awaitNextController();
+    awaitNextController();
     List<ProcessHandle> campaigns = job.children().toList();
     try {
       job.destroy();
-      controller.finishAttempt(0);
 
       job.onExit().get(LossmeterProcess.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       assertThat(campaigns).singleElement().matches(campaign -> !campaign.isAlive(), "has exited");
