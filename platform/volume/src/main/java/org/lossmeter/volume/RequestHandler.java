@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.lossmeter.process.Libc;
 import org.lossmeter.storage.StorageControl;
 import org.lossmeter.volume.Errno.OperationRefusedException;
@@ -72,6 +73,7 @@ final class RequestHandler {
   private final WriteCache cache;
   private final SyncQueue syncs;
   private final StorageControl faults;
+  private final Pattern exemptFilePattern;
   private final FileTree tree;
   private final RenameQueue renames;
   private final int features;
@@ -84,13 +86,15 @@ final class RequestHandler {
       WriteCache cache,
       SyncQueue syncs,
       StorageControl faults,
-      Volume.WriteMode writeMode)
+      Volume.WriteMode writeMode,
+      Pattern exemptFilePattern)
       throws IOException {
     this.mount = mount;
     this.contents = contents;
     this.cache = cache;
     this.syncs = syncs;
     this.faults = faults;
+    this.exemptFilePattern = exemptFilePattern;
     this.features = FEATURES | (writeMode == Volume.WriteMode.WRITE_BACK ? WRITEBACK_CACHE : 0);
     this.tree = new FileTree(contents, cache);
     this.renames = new RenameQueue(mount, tree);
@@ -219,10 +223,16 @@ final class RequestHandler {
   }
 
   private void requireSpace(FuseRequest request) throws OperationRefusedException {
-    if (faults.isFull() && !new Caller(request.threadId()).isAgent()) {
+    if (faults.isFull()
+        && !new Caller(request.threadId()).isAgent()
+        && !isExempt(getInode(request))) {
       faults.recordRefusal();
       throw new OperationRefusedException(Errno.ENOSPC);
     }
+  }
+
+  private boolean isExempt(Inode inode) {
+    return inode.links.stream().anyMatch(link -> exemptFilePattern.matcher(link.name()).matches());
   }
 
   private void setAttributes(Inode inode, ByteBuffer body) throws IOException {

@@ -60,11 +60,16 @@ public final class Volume implements AutoCloseable {
    * @param faultDirectory the directory of its {@code StorageControl}
    * @param supplyDirectory the directory of its {@code PowerSupply}
    * @param nodeNumber its number in that supply
+   * @param exemptFilePattern matches the names of the files that grow also while the disk is full
    */
   public record Controls(
-      Path faultDirectory, Path supplyDirectory, int nodeNumber, WriteMode writeMode) {
+      Path faultDirectory,
+      Path supplyDirectory,
+      int nodeNumber,
+      WriteMode writeMode,
+      String exemptFilePattern) {
     public Controls(Path faultDirectory, Path supplyDirectory, int nodeNumber) {
-      this(faultDirectory, supplyDirectory, nodeNumber, WriteMode.WRITE_BACK);
+      this(faultDirectory, supplyDirectory, nodeNumber, WriteMode.WRITE_BACK, "");
     }
   }
 
@@ -115,7 +120,8 @@ public final class Volume implements AutoCloseable {
             controls.faultDirectory().toAbsolutePath().toString(),
             controls.supplyDirectory().toAbsolutePath().toString(),
             Integer.toString(controls.nodeNumber()),
-            controls.writeMode().name()));
+            controls.writeMode().name(),
+            controls.exemptFilePattern()));
     ProcessBuilder builder =
         new ProcessBuilder(wrapper.apply(command))
             .directory(backingDirectory.toFile())

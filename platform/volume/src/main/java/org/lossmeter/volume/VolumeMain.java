@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.lossmeter.process.Libc;
 import org.lossmeter.storage.DiscardedWrites;
 import org.lossmeter.storage.PowerSupply;
@@ -43,6 +44,7 @@ final class VolumeMain {
   private final PowerSupply supply;
   private final int nodeNumber;
   private final Volume.WriteMode writeMode;
+  private final Pattern exemptFilePattern;
   private final SyncQueue syncs;
   private RequestHandler handler;
 
@@ -52,8 +54,10 @@ final class VolumeMain {
     supply = new PowerSupply(Path.of(arguments[2]));
     nodeNumber = Integer.parseInt(arguments[3]);
     writeMode = Volume.WriteMode.valueOf(arguments[4]);
+    exemptFilePattern = Pattern.compile(arguments[5]);
     syncs = new SyncQueue(mount, cache, faults, () -> supply.hasPower(nodeNumber));
-    handler = new RequestHandler(mount, contents, cache, syncs, faults, writeMode);
+    handler =
+        new RequestHandler(mount, contents, cache, syncs, faults, writeMode, exemptFilePattern);
   }
 
   /** Arguments: the mount point, then the fields of a {@link Volume.Controls}. */
@@ -143,7 +147,8 @@ final class VolumeMain {
                 words[0].equals(TEAR_COMMAND) ? new Random(Long.parseLong(words[1])) : null);
         handler.getTree().discardChanges();
         contents.closeChannels();
-        handler = new RequestHandler(mount, contents, cache, syncs, faults, writeMode);
+        handler =
+            new RequestHandler(mount, contents, cache, syncs, faults, writeMode, exemptFilePattern);
         yield mount.mountFilesystem() + " " + discarded.byteCount() + " " + discarded.tornCount();
       }
       case PARK_COMMAND -> Boolean.toString(new Caller(Integer.parseInt(words[1])).parkThread());

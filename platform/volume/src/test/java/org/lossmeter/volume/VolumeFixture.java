@@ -54,7 +54,7 @@ abstract class VolumeFixture {
         Volume.mountDirectory(
             backingDirectory,
             backingDirectory,
-            new Volume.Controls(directory, directory, 1, mode),
+            new Volume.Controls(directory, directory, 1, mode, ""),
             UnaryOperator.identity());
   }
 

@@ -98,6 +98,17 @@ final class MysqlServerSetup implements ServerSetup {
             .equals(Files.getAttribute(SHARED_MEMORY, "unix:dev"));
   }
 
+  /**
+   * The built-in manager's fence writes to Aria tables, and Aria retries a refused write only after
+   * 60 s.
+   */
+  @Override
+  public String getControlFilePattern(ProcessConfiguration node) {
+    return flavor instanceof MariadbFlavor && node.plan().settings().failover().hasBuiltinManager()
+        ? "aria_log\\.\\d+|node_control\\.MA[DI]"
+        : "";
+  }
+
   @Override
   public void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
 

@@ -32,6 +32,7 @@ import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.adapters.testkit.OriginCheck;
 import org.lossmeter.adapters.testkit.RecordingListener;
 import org.lossmeter.adapters.testkit.ServerCluster;
+import org.lossmeter.storage.StorageControl;
 
 @Tag("extended")
 class MysqlFenceTest {
@@ -60,6 +61,22 @@ class MysqlFenceTest {
 
     assertThat(duringFence.term()).isEqualTo(2);
     assertThat(fence).succeedsWithin(TIMEOUT);
+  }
+
+  /** Aria retries a refused write after 60 s. The terms make its log grow by several pages. */
+  @Test
+  void fullDiskDoesNotBlockAFence(@TempDir Path directory) throws IOException {
+    cluster.startCluster(
+        directory,
+        "mariadb",
+        "fault.steps=[{name: fault, action: disk-full, target: primary, duration: 8s}]");
+    new StorageControl(cluster.getLogFile(NODE_1).resolveSibling("")).setFull(true);
+
+    for (long term = 2; term < 100; term++) {
+      assertThat(cluster.getAdmin().fence(NODE_1, term))
+          .returns(false, NodeStatus::primary)
+          .returns(term, NodeStatus::term);
+    }
   }
 
   /** A client's rejected connection must not look like another promotion. */

@@ -199,7 +199,8 @@ public final class ServerLauncher implements NodeLauncher, DiskSupport, LogDamag
             Path.of(node.runtimeDirectory()),
             Objects.requireNonNull(Path.of(node.dataDirectory()).getParent()),
             process.number(),
-            ServerFaults.selectWriteMode(node.plan().settings()));
+            ServerFaults.selectWriteMode(node.plan().settings()),
+            setup.getControlFilePattern(node));
     UnaryOperator<List<String>> wrapper = getNetworkWrapper(node);
     return new ServerDirectory(
         dataDirectory.resolve("server"),

@@ -37,6 +37,14 @@ public interface ServerSetup {
     return false;
   }
 
+  /**
+   * Returns a regular expression for the names of the files in which the server stores lossmeter's
+   * own state. A {@code disk-full} step spares them.
+   */
+  default String getControlFilePattern(ProcessConfiguration node) {
+    return "";
+  }
+
   /** See {@link org.lossmeter.adapter.NodeLauncher#restoreNode}. */
   default void restoreServer(RestoreRequest request, ServerDirectory directory) throws IOException {
     request.process().startOrThrow();
