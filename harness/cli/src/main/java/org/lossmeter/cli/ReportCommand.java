@@ -171,7 +171,7 @@ final class ReportCommand implements Callable<Integer> {
         campaignDirectories.stream()
             .filter(
                 directory ->
-                    !directory.endsWith("lost+found")
+                    !directory.endsWith(OutputLock.LOST_AND_FOUND_NAME)
                         || Files.exists(directory.resolve(OutputLock.FILE_NAME))
                         || Files.exists(directory.resolve(CampaignFiles.CAMPAIGN_JSON)))
             .toList();
@@ -193,7 +193,8 @@ final class ReportCommand implements Callable<Integer> {
             .collect(Collectors.toSet());
     boolean hasReport = isReportJson(directory.resolve(ReportFormat.JSON.getFileName()));
     try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
+      for (Path file :
+          files.filter(entry -> !entry.endsWith(OutputLock.LOST_AND_FOUND_NAME)).toList()) {
         String name = file.getFileName().toString();
         if (!reportNames.contains(name)
             || !(hasReport

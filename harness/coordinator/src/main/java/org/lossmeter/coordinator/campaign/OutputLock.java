@@ -20,6 +20,10 @@ import org.lossmeter.common.UsageException;
 /** Exclusive use of an output directory. The kernel releases it when the process dies. */
 public final class OutputLock implements Closeable {
   public static final String FILE_NAME = ".lock";
+
+  /** The root of an empty ext4 file system has this directory. */
+  public static final String LOST_AND_FOUND_NAME = "lost+found";
+
   private static final Set<String> REMAINS_OF_FAILED_START =
       Set.of(FILE_NAME, CampaignIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX);
   private static final long OWNER_OFFSET = 0;
@@ -98,7 +102,9 @@ public final class OutputLock implements Closeable {
     try (Stream<Path> entries = Files.list(directory)) {
       if (entries
           .map(entry -> entry.getFileName().toString())
-          .anyMatch(name -> !REMAINS_OF_FAILED_START.contains(name))) {
+          .anyMatch(
+              name ->
+                  !name.equals(LOST_AND_FOUND_NAME) && !REMAINS_OF_FAILED_START.contains(name))) {
         throw new UsageException("output directory " + directory + " is not empty; " + advice);
       }
     }

@@ -14,6 +14,7 @@ public final class UnpublishedCampaign {
   private static final Set<String> STARTUP_FILE_NAMES =
       Set.of(
           OutputLock.FILE_NAME,
+          OutputLock.LOST_AND_FOUND_NAME,
           CampaignIdentity.FILE_NAME + DurableFiles.TEMPORARY_SUFFIX,
           CampaignIdentity.FILE_NAME,
           RunOptions.DATA_DIRECTORY_NAME,

@@ -178,6 +178,22 @@ class NightlyCampaignTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void rootOfANewFileSystemCountsAsEmpty() throws Exception {
+    for (String volume : List.of("monday", "tuesday", "summary")) {
+      Files.createDirectories(directory.resolve(volume).resolve("lost+found"));
+    }
+    fixture.writeCampaign(1, 0, LOAD);
+
+    runCleanCampaign("monday");
+
+    assertThat(fixture.runCommand(0, "report", "monday", "--bound=96%", "--output=summary"))
+        .contains("Profile safe: yes");
+    fixture.runCommand(0, "verify", "summary");
+    assertThat(fixture.runCommand(5, "report", "monday", "tuesday", "--bound=96%"))
+        .contains("tuesday has no campaign.json yet");
+  }
+
+  @Test
   void backupFromBeforeAnUnresolvedAbortIsRefused() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     LossmeterProcess night = startNight("night");
