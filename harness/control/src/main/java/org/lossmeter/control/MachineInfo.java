@@ -14,6 +14,8 @@ import org.lossmeter.common.BuildInfo;
  *
  * @param machineId equal for the agents of one machine, whatever their addresses; null if unknown
  * @param openFileLimit that of the agent's process
+ * @param agentId differs between agents, whatever their addresses, and changes at a restart; null
+ *     if unknown
  */
 public record MachineInfo(
     int cores,
@@ -23,10 +25,11 @@ public record MachineInfo(
     long generation,
     @Nullable String machineId,
     @Nullable MachineUsage usage,
-    long openFileLimit) {
+    long openFileLimit,
+    @Nullable String agentId) {
   public MachineInfo(
       int cores, long memoryBytes, long freeDiskBytes, String version, long generation) {
-    this(cores, memoryBytes, freeDiskBytes, version, generation, null, null, Long.MAX_VALUE);
+    this(cores, memoryBytes, freeDiskBytes, version, generation, null, null, Long.MAX_VALUE, null);
   }
 
   /** Measures this machine and the file system of {@code directory}. */
@@ -39,7 +42,8 @@ public record MachineInfo(
         0,
         readMachineId(),
         MachineUsage.measure(),
-        readOpenFileLimit());
+        readOpenFileLimit(),
+        null);
   }
 
   /** Returns the open file limit of this process, which its children inherit. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.lossmeter.adapter.Adapters;
@@ -69,6 +70,7 @@ public final class AgentService implements AgentApi {
   private final AttemptRegistry attempts;
   private final Path generationFile;
   private final CampaignManifestStore campaignManifests;
+  private final String agentId = UUID.randomUUID().toString();
   private final ClaimTracker claims = new ClaimTracker();
   private final RunMarkers runMarkers;
   private final ClusterAssignmentStore clusterAssignments;
@@ -100,7 +102,8 @@ public final class AgentService implements AgentApi {
               highestGeneration,
               measured.machineId(),
               measured.usage(),
-              measured.openFileLimit());
+              measured.openFileLimit(),
+              agentId);
         });
   }
 

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +104,7 @@ public final class Fleet implements Closeable {
    * Connects to the inventory, or starts an agent on {@code localDataDirectory}. Unreachable agents
    * are named in {@code log}, and join when they answer a later heartbeat.
    *
-   * @throws UsageException if no agent is reachable
+   * @throws UsageException if no agent is reachable, or if one is listed twice
    */
   public static Fleet open(FleetOptions options, Path localDataDirectory, Consumer<String> log)
       throws IOException {
@@ -204,10 +206,15 @@ public final class Fleet implements Closeable {
     membership.holdAgents(attemptId, agents);
   }
 
-  /** Returns the machines on which a trial may start now. */
+  /**
+   * Returns the machines on which a trial may start now. An agent with two addresses, which was
+   * unreachable at the start, is listed once.
+   */
   public List<MachineLoad> listAvailableMachines() {
+    Set<String> agentIds = new HashSet<>();
     return reservations.listMachines().stream()
         .filter(load -> getMachine(load.agent()).isAvailable())
+        .filter(load -> agentIds.add(reservations.getAgentId(load.agent())))
         .map(slowMachines::applyHealth)
         .toList();
   }
@@ -431,6 +438,18 @@ public final class Fleet implements Closeable {
     return Objects.requireNonNull(membership.findMember(agent));
   }
 
+  private void requireDistinctAgents() {
+    Map<String, Endpoint> agentsById = new HashMap<>();
+    for (Endpoint agent : listAgents()) {
+      Endpoint first = agentsById.putIfAbsent(reservations.getAgentId(agent), agent);
+      if (first != null) {
+        throw new UsageException(
+            "the inventory lists one agent twice, as %s and %s; remove one of them"
+                .formatted(first, agent));
+      }
+    }
+  }
+
   private void surveyMachines() {
     Replies<MachineInfo> replies =
         Survey.DEFAULT.callAgents(
@@ -439,6 +458,7 @@ public final class Fleet implements Closeable {
       throw new UsageException("no agent is usable: " + replies.describeFailures("the preflight"));
     }
     replies.values().forEach(reservations::updateCapacity);
+    requireDistinctAgents();
     replies.values().values().forEach(heartbeats::observeClaim);
     replies
         .failures()

@@ -128,6 +128,12 @@ public final class Reservations {
     return (long) Math.max(freeBytes * USABLE_SHARE, freeBytes - marginBytes);
   }
 
+  /** Returns a value that is equal for the addresses of one agent. */
+  synchronized String getAgentId(Endpoint agent) {
+    MachineInfo info = infos.get(agent);
+    return info == null || info.agentId() == null ? agent.toString() : info.agentId();
+  }
+
   /** Returns a value that is equal for the agents of one machine. */
   synchronized String getMachineId(Endpoint agent) {
     MachineInfo info = infos.get(agent);

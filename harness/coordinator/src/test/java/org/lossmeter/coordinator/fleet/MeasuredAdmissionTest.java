@@ -73,7 +73,7 @@ class MeasuredAdmissionTest {
     for (int index = 0; index <= 10; index++) {
       MachineUsage usage = new MachineUsage(650L * index, 550L * index, TERABYTE, null);
       reservations.updateCapacity(
-          AGENT, new MachineInfo(4, TERABYTE, TERABYTE, "", 0, null, usage, Long.MAX_VALUE));
+          AGENT, new MachineInfo(4, TERABYTE, TERABYTE, "", 0, null, usage, Long.MAX_VALUE, null));
       if (index == 0) {
         reservations.reserveResources(Placer.requirePlacement(fullTrial, List.of(getMachine())));
       }
@@ -154,7 +154,8 @@ class MeasuredAdmissionTest {
               : new MachineUsage(busyTicks, idleTicks, availableMemoryBytes, /* quota= */ null);
       reservations.updateCapacity(
           AGENT,
-          new MachineInfo(CORE_COUNT, TERABYTE, TERABYTE, "", 0, null, usage, Long.MAX_VALUE));
+          new MachineInfo(
+              CORE_COUNT, TERABYTE, TERABYTE, "", 0, null, usage, Long.MAX_VALUE, null));
       SetupLimit setupLimit = SetupLimit.create(reservations, List.of(getMachine()), List.of());
       for (Placement placement :
           Placer.placeTrials(

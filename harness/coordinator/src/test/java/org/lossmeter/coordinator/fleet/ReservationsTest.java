@@ -46,7 +46,7 @@ class ReservationsTest {
   @CsvSource({"400, 1", "1024, 4"})
   void admitsOnlyTheTrialsThatFitTheAgentsOpenFileLimit(long openFileLimit, int expectedCount) {
     reservations.updateCapacity(
-        AGENT, new MachineInfo(64, TERABYTE, TERABYTE, "", 0, null, null, openFileLimit));
+        AGENT, new MachineInfo(64, TERABYTE, TERABYTE, "", 0, null, null, openFileLimit, null));
 
     assertThat(countAdmittedTrials()).isEqualTo(expectedCount);
   }
@@ -79,7 +79,7 @@ class ReservationsTest {
                 reservations.updateCapacity(
                     new Endpoint(host, 1),
                     new MachineInfo(
-                        32, TERABYTE, TERABYTE, "", 0, machineId, null, Long.MAX_VALUE)));
+                        32, TERABYTE, TERABYTE, "", 0, machineId, null, Long.MAX_VALUE, null)));
     List<String> lines = new ArrayList<>();
 
     new SharedLedgerWarnings(reservations::getMachineId, lines::add).checkPlacement(placeTrial());

@@ -5,6 +5,8 @@ import static org.lossmeter.result.Verdict.LOSS;
 import static org.lossmeter.result.Verdict.ZERO_LOSS;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,44 @@ class InventoryEditTest extends SimulatedCampaignFixture {
     assertThat(second.getPlan().getAgents()).containsExactly(other);
     second.finishAttempt(0);
     campaign.awaitExit(0);
+  }
+
+  @Test
+  void refusesAnAgentWithTwoNames() throws Exception {
+    Endpoint agent = fleet.listAgents().get(0);
+    Endpoint alias = createAlias(agent);
+    writeInventory("fleet/inventory.yaml", List.of(agent, alias));
+    fixture.writeCampaign(1, 0, LOAD);
+
+    assertThat(fixture.startCampaign("out").awaitExit(2).readStderr())
+        .contains("lists one agent twice, as " + agent + " and " + alias);
+  }
+
+  @Test
+  void placesNoAttemptOnBothNamesOfAReturnedAgent() throws Exception {
+    Endpoint agent = fleet.listAgents().get(0);
+    Endpoint alias = createAlias(agent);
+    writeInventory("fleet/inventory.yaml", List.of(agent, alias, fleet.listAgents().get(1)));
+    fleet.disconnectAgent(agent);
+    fixture.writeCampaign(2, 0, LOAD);
+    LossmeterProcess campaign = fixture.startCampaign("out", "--parallel=1");
+    SimulatedController first = awaitNextController();
+
+    fleet.reconnectAgent(agent);
+    campaign.awaitStderr(agent + " is reachable");
+    campaign.awaitStderr(alias + " is reachable");
+    first.finishAttempt(0);
+    SimulatedController second = awaitNextController();
+    assertThat(second.getPlan().getAgents().containsAll(List.of(agent, alias))).isFalse();
+    second.finishAttempt(0);
+
+    campaign.awaitExit(0);
+  }
+
+  /** An IPv4 address can also be written as one number. */
+  private static Endpoint createAlias(Endpoint agent) throws IOException {
+    int address = ByteBuffer.wrap(InetAddress.getByName(agent.host()).getAddress()).getInt();
+    return new Endpoint(Integer.toString(address), agent.port());
   }
 
   private void writeInventory(String name, List<Endpoint> agents) throws IOException {

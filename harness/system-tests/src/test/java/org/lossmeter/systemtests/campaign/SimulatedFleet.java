@@ -214,7 +214,15 @@ final class SimulatedFleet implements AutoCloseable {
   /** The load of the test's machine says nothing about a simulated one. */
   private static MachineInfo removeUsage(MachineInfo info) {
     return new MachineInfo(
-        info.cores(), info.memoryBytes(), info.freeDiskBytes(), info.version(), info.generation());
+        info.cores(),
+        info.memoryBytes(),
+        info.freeDiskBytes(),
+        info.version(),
+        info.generation(),
+        null,
+        null,
+        Long.MAX_VALUE,
+        info.agentId());
   }
 
   private void startControllerOnce(AttemptPlan plan, AgentApi service) {
