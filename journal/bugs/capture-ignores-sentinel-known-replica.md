@@ -9,3 +9,5 @@
 **Fix.** Any other entry rules out a `yes`. Sentinel never forgets a replica, so the message names `SENTINEL RESET`.
 
 **Test.** `CapturedFactsTest.stoppedReplicaThatOnlySentinelListsRulesOutAYes`.
+
+**Later.** A second tester (a model) found that the first fix missed a stopped replica with `replica-announced no`, which `SENTINEL REPLICAS` omits. `num-slaves` is compared too (`unannouncedReplicaThatOnlySentinelCountsRulesOutAYes`).

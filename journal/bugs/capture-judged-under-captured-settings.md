@@ -8,4 +8,6 @@
 
 **Fix.** The capture keeps every weak override, and the inspection compares it with the trial's replication. A wildcard or a change of Patroni's synchronous mode in `database.settings` rules out a `yes` while the capture has an outside peer.
 
-**Test.** `CapturedFactsTest.wildcardOfTheTrialSelectsACapturedReceiver`, `strictModeOfTheTrialSelectsACapturedReceiver`, and `PostgresqlCaptureTest.levelOfARoleIsComparedWithTheTrials`.
+**Test.** `CapturedFactsTest.standbyNamesOfTheTrialSelectACapturedReceiver`, `strictModeOfTheTrialSelectsACapturedReceiver`, and `PostgresqlCaptureTest.levelOfARoleIsComparedWithTheTrials`.
+
+**Later.** A second tester (a model) found that the first fix missed explicit names that match a peer, as Debian's common `cluster_name` does. The capture now has each peer's name, and the trial's names are matched against it.

@@ -103,8 +103,16 @@ public record ClusterCapture(
    * A replica or log receiver that is not among the nodes.
    *
    * @param confirmsCommits whether a primary may acknowledge a write on its confirmation
+   * @param name the name by which a primary selects it; empty if it has none, or that is unknown
    */
-  public record Peer(String description, boolean confirmsCommits) {
+  public record Peer(
+      String description,
+      boolean confirmsCommits,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String name) {
+    public Peer(String description, boolean confirmsCommits) {
+      this(description, confirmsCommits, "");
+    }
+
     public Peer {
       Objects.requireNonNull(description, "description");
     }

@@ -56,10 +56,11 @@ record ServerIds(TrialSettings settings, LocalConfiguration machine, ClusterCapt
     if (origin == ClusterCapture.Origin.OVERRIDE || listed.server().isEmpty()) {
       return runningId;
     }
-    if (origin == ClusterCapture.Origin.RUN_TIME) {
+    ConfigurationFiles ownFiles = selectOwnFiles(node);
+    if (origin == ClusterCapture.Origin.RUN_TIME || ownFiles.equals(listed)) {
       return findId(server, listed).or(() -> Optional.of(DEFAULT_ID));
     }
-    return findId(server, selectOwnFiles(node)).or(() -> runningId);
+    return findId(server, ownFiles).or(() -> runningId);
   }
 
   /** One file can serve several nodes through a different group suffix for each. */

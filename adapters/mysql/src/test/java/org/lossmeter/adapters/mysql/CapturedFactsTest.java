@@ -314,6 +314,25 @@ class CapturedFactsTest {
     assertThat(describeCluster().nodes().get(0).server()).noneMatch(line -> line.contains(name));
   }
 
+  @Tag("extended")
+  @Test
+  void serverIdThatANodesOnlyFileHasLostRulesOutAYes() throws IOException {
+    replica.origins.put("server_id", "CONFIG");
+    for (int number = 1; number <= nodes.size(); number++) {
+      Files.writeString(
+          directory.resolve(number + ".cnf"), FILE + (number == 2 ? "" : "server_id = " + number));
+    }
+    String fields =
+        "nodes: {database-1: {server: 1.cnf}, database-2: {server: 2.cnf}, database-3: {server: 3.cnf}}";
+
+    assertThat(
+            listRequirements(
+                inspectCapture(describeCluster(), fields, "failover.toggle_semi_sync=true")))
+        .singleElement()
+        .asString()
+        .contains("database-1 and database-2 have the server_id 1");
+  }
+
   @Test
   void persistedServerIdThatDiffersRulesOutAYes() {
     replica.persisted.put("server_id", "1");

@@ -52,24 +52,25 @@ record CaptureInspection(
    */
   private List<MissingInput> checkOutsidePeers() {
     JsonNode patroni = PatroniSettings.selectOverrides(settings);
-    boolean maySelectAnyPeer =
-        Stream.of("synchronous_mode", "synchronous_mode_strict").anyMatch(patroni::has)
-            || UserConfiguration.listOverrides(settings).stream()
-                .filter(parameter -> parameter.name().equals(ServerParameters.STANDBY_NAMES))
-                .anyMatch(
-                    parameter ->
-                        StandbyNames.parseValue(parameter.value())
-                            .names()
-                            .contains(StandbyNames.WILDCARD));
+    boolean changesMode =
+        Stream.of("synchronous_mode", "synchronous_mode_strict").anyMatch(patroni::has);
+    List<StandbyNames> names =
+        UserConfiguration.listOverrides(settings).stream()
+            .filter(parameter -> parameter.name().equals(ServerParameters.STANDBY_NAMES))
+            .map(parameter -> StandbyNames.parseValue(parameter.value()))
+            .toList();
     return capture.outsidePeers().stream()
-        .filter(peer -> maySelectAnyPeer && !peer.confirmsCommits())
+        .filter(peer -> !peer.confirmsCommits())
+        .filter(
+            peer ->
+                changesMode || names.stream().anyMatch(list -> list.matchesStandby(peer.name())))
         .map(
             peer ->
                 new MissingInput(
                     "capture",
                     "Under database.settings, %s may confirm commits that no captured standby has."
                         .formatted(peer.description()),
-                    "standby names without *, or a new capture after that change"))
+                    "standby names that do not match it, or a new capture after that change"))
         .toList();
   }
 

@@ -15,7 +15,7 @@ import org.lossmeter.common.Numbers;
  */
 record DatabaseContents(PostgresqlConnector connector, String node, Duration timeout) {
   private static final String DATABASE_QUERY =
-      "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate AND datconnlimit <> -2 ORDER BY 1";
+      "SELECT datname FROM pg_database WHERE datallowconn AND datname <> 'template1' AND datconnlimit <> -2 ORDER BY 1";
 
   private static final String UNLOGGED_QUERY =
       """
@@ -26,8 +26,8 @@ record DatabaseContents(PostgresqlConnector connector, String node, Duration tim
   private static final String TRIGGER_QUERY =
       "SELECT evtname FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY 1";
 
-  /** These are the SQLSTATEs of a missing CONNECT privilege and of a rejected login. */
-  private static final String REFUSAL_STATES = "42501|28...";
+  /** Any other class of SQLSTATE is the server's refusal of one database. */
+  private static final String CONNECTION_FAILURE_CLASS = "08";
 
   /** Returns a clause for each such object, and for each database that refuses the account. */
   List<String> listUnreproducedFacts() throws SQLException {
@@ -41,7 +41,7 @@ record DatabaseContents(PostgresqlConnector connector, String node, Duration tim
       try (Connection connection = connector.openConnection(node, database, timeout)) {
         facts.addAll(queryFacts(database, new SqlSession(connection)));
       } catch (SQLException e) {
-        if (!String.valueOf(e.getSQLState()).matches(REFUSAL_STATES)) {
+        if (e.getSQLState() == null || e.getSQLState().startsWith(CONNECTION_FAILURE_CLASS)) {
           throw e;
         }
         facts.add(

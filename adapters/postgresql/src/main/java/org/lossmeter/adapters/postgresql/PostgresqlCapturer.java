@@ -195,7 +195,8 @@ public final class PostgresqlCapturer implements ClusterCapturer {
                 (sender.replaysLog() ? "the standby " : "the log receiver ")
                     + sender.name()
                     + upstream,
-                mayConfirmCommits(sender.name(), servers, patroni)));
+                mayConfirmCommits(sender.name(), servers, patroni),
+                sender.name()));
       }
       for (String slot : server.inactiveSlots()) {
         if (!nodeSlots.contains(slot)) {
@@ -210,7 +211,9 @@ public final class PostgresqlCapturer implements ClusterCapturer {
       for (String member : patroni.listOtherMembers(servers)) {
         peers.add(
             new ClusterCapture.Peer(
-                "the Patroni member " + member, mayConfirmCommits(member, servers, patroni)));
+                "the Patroni member " + member,
+                mayConfirmCommits(member, servers, patroni),
+                member));
       }
     }
     return peers;

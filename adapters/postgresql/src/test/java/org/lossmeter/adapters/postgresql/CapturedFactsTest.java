@@ -269,18 +269,22 @@ class CapturedFactsTest {
   @Tag("extended")
   @Tag("postgresql")
   @ParameterizedTest
-  @CsvSource({"'ANY 1 (*)', 1", "'ANY 1 (a, b, c)', 0"})
-  void wildcardOfTheTrialSelectsACapturedReceiver(String names, int expectedCount)
-      throws IOException {
+  @CsvSource({
+    "'ANY 1 (*)', archive, 1",
+    "'ANY 1 (a, b, c)', archive, 0",
+    "'ANY 1 (a, b, c)', C, 1"
+  })
+  void standbyNamesOfTheTrialSelectACapturedReceiver(
+      String names, String receiver, int expectedCount) throws IOException {
     nodes.forEach(node -> node.setParameter(NAMES, "", "default"));
-    primary.senders.add(new Sender("archive", false));
+    primary.senders.add(new Sender(receiver, false));
 
     assertThat(
             listRequirements(
                 inspectCapture(
                     describeInstalledCluster(), "", "database.settings." + NAMES + "=" + names)))
         .hasSize(expectedCount)
-        .allMatch(text -> text.contains("the log receiver archive"));
+        .allMatch(text -> text.contains("the log receiver " + receiver));
   }
 
   @Tag("extended")

@@ -25,8 +25,8 @@ class PostgresqlCapturerTest {
     assertThat(report.unsupported()).isEmpty();
     assertThat(report.outsidePeers())
         .containsExactly(
-            new ClusterCapture.Peer("the standby reporting of b", false),
-            new ClusterCapture.Peer("the log receiver walreceiver of c", false));
+            new ClusterCapture.Peer("the standby reporting of b", false, "reporting"),
+            new ClusterCapture.Peer("the log receiver walreceiver of c", false, "walreceiver"));
   }
 
   @Test

@@ -51,13 +51,21 @@ record SentinelCapture(Map<String, String> group, List<Map<String, String>> repl
         facts.add("Sentinel has no connection to the replica " + captured.address());
       }
     }
+    List<String> furtherNames = new ArrayList<>();
     for (Map<String, String> replica : replicas) {
       if (capturedReplicas.stream()
           .noneMatch(captured -> captured.runId().equals(replica.get("runid")))) {
-        facts.add(
-            "Sentinel lists the further replica %s, which confirms writes whenever it runs (SENTINEL RESET forgets a removed one)"
-                .formatted(replica.get("name")));
+        furtherNames.add(replica.getOrDefault("name", ""));
       }
+    }
+    if (Integer.parseInt(group.getOrDefault("num-slaves", "0"))
+        > capturedReplicas.size() + furtherNames.size()) {
+      furtherNames.add("with replica-announced no");
+    }
+    for (String name : furtherNames) {
+      facts.add(
+          "Sentinel knows the further replica %s, which confirms writes whenever it runs (SENTINEL RESET forgets a removed one)"
+              .formatted(name));
     }
     return facts;
   }

@@ -117,6 +117,21 @@ class CapturedFactsTest {
         .contains("backup:6379", "SENTINEL RESET");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1"})
+  void unannouncedReplicaThatOnlySentinelCountsRulesOutAYes(String replicaCount, int expectedCount)
+      throws IOException {
+    SentinelCapture healthy = createSentinel("slave");
+    Map<String, String> group = new HashMap<>(healthy.group());
+    group.put("num-slaves", replicaCount);
+    replicaParameters.put("replica-announced", "no");
+    sentinel = new SentinelCapture(group, healthy.replicas().subList(1, 2));
+
+    assertThat(describeCluster("8.0.0").unreproduced())
+        .hasSize(expectedCount)
+        .allMatch(fact -> fact.contains("SENTINEL RESET"));
+  }
+
   @Test
   void parameterThatRedis6AcceptsOnlyAtRunTimeIsOmitted() throws IOException {
     parameters.put("watchdog-period", "0");

@@ -79,7 +79,7 @@ class PostgresqlCaptureTest {
       cluster.startServers();
       writeLocalConfiguration(cluster, "");
       runSql(cluster, "CREATE ROLE monitor LOGIN IN ROLE pg_monitor");
-      runSql(cluster, "CREATE DATABASE shop");
+      runSql(cluster, "CREATE DATABASE shop IS_TEMPLATE true");
       runSql(cluster, "CREATE DATABASE vault");
       String shopUrl = cluster.formatUrl(1) + "/shop";
       cluster.runQuery(shopUrl, "CREATE TABLE orders (id int PRIMARY KEY)");
@@ -93,13 +93,15 @@ class PostgresqlCaptureTest {
           CREATE EVENT TRIGGER prepare_session ON login EXECUTE FUNCTION on_login()
           """);
       runSql(cluster, "REVOKE CONNECT ON DATABASE vault FROM PUBLIC");
+      runSql(cluster, "CREATE DATABASE warehouse CONNECTION LIMIT 0");
 
       assertThat(takeCapture().get("unreproduced"))
           .map(JsonNode::asText)
           .satisfiesExactly(
               fact -> assertThat(fact).contains("shop", "unlogged", "public.orders"),
               fact -> assertThat(fact).contains("shop", "login trigger", "prepare_session"),
-              fact -> assertThat(fact).contains("vault", "cannot read"));
+              fact -> assertThat(fact).contains("vault", "cannot read"),
+              fact -> assertThat(fact).contains("warehouse", "cannot read"));
     }
   }
 
