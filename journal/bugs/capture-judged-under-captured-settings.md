@@ -6,8 +6,8 @@
 
 **Cause.** The capture decided once which peers confirm commits and which roles are weaker. `database.settings` can change both.
 
-**Fix.** The capture keeps every weak override, and the inspection compares it with the trial's replication. A wildcard or a change of Patroni's synchronous mode in `database.settings` rules out a `yes` while the capture has an outside peer.
+**Fix.** The capture keeps every override below `on`, and each rules out a `yes`. A first version compared it with the trial's replication, which is that of the weakest node, and so dropped an override that is weaker than the primary's level. A wildcard or a change of Patroni's synchronous mode in `database.settings` rules out a `yes` while the capture has an outside peer.
 
-**Test.** `CapturedFactsTest.standbyNamesOfTheTrialSelectACapturedReceiver`, `strictModeOfTheTrialSelectsACapturedReceiver`, and `PostgresqlCaptureTest.levelOfARoleIsComparedWithTheTrials`.
+**Test.** `CapturedFactsTest.standbyNamesOfTheTrialSelectACapturedReceiver`, `strictModeOfTheTrialSelectsACapturedReceiver`, and `PostgresqlCaptureTest.weakLevelOfARoleCountsEvenIfTheServerHasIt`.
 
 **Later.** A second tester (a model) found that the first fix missed explicit names that match a peer, as Debian's common `cluster_name` does. The capture now has each peer's name, and the trial's names are matched against it.

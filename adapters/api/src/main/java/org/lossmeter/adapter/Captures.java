@@ -91,9 +91,6 @@ public final class Captures {
                 .toList())
         .withCommitOverrides(
             capture.commitOverrides().stream()
-                .filter(
-                    setting ->
-                        findCapturer(capture.type()).isWeaker(setting, inspection.replication()))
                 .map(
                     setting -> new CommitOverride(setting.scope(), setting.name(), setting.value()))
                 .toList());

@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
-import org.lossmeter.settings.ReplicationSettings;
 
 /**
  * An optional capability of a {@code database.type}: reading a running cluster for {@code lossmeter
@@ -45,11 +44,6 @@ public interface ClusterCapturer {
    * @throws org.lossmeter.common.UsageException that names a missing grant
    */
   Report captureCluster(AdapterContext context, @Nullable ToolAccess tool) throws IOException;
-
-  /** Returns whether the sessions of {@code override} commit less durably than a trial's load. */
-  default boolean isWeaker(ClusterCapture.ScopedSetting override, ReplicationSettings replication) {
-    return true;
-  }
 
   /** Returns the version output of the program that trials on this machine start. */
   String queryProgramVersion(String type, LocalConfiguration machine) throws IOException;

@@ -8,9 +8,6 @@ import org.lossmeter.adapter.ClusterObserver;
 import org.lossmeter.adapters.sql.SqlRow;
 import org.lossmeter.adapters.sql.SqlSession;
 import org.lossmeter.recording.observation.CommitOverride;
-import org.lossmeter.settings.AckPoint;
-import org.lossmeter.settings.ReplicationMode;
-import org.lossmeter.settings.ReplicationSettings;
 
 /** Finds the roles and databases whose sessions commit with a weaker {@code synchronous_commit}. */
 final class CommitOverrides {
@@ -52,15 +49,6 @@ final class CommitOverrides {
   /** A trial may raise the server's level, so a capture keeps every weak override. */
   static List<CommitOverride> queryWeakOverrides(SqlSession session) throws SQLException {
     return queryOverrides(session, WEAK_LEVELS.size());
-  }
-
-  /** Returns whether a session with {@code level} waits for less than {@code replication} does. */
-  static boolean isWeaker(String level, ReplicationSettings replication) {
-    String trialLevel =
-        replication.mode() == ReplicationMode.ASYNC
-            ? "local"
-            : replication.ackPoint() == AckPoint.FSYNC ? "on" : "remote_write";
-    return level.equals(ClusterObserver.UNKNOWN_VALUE) || rankLevel(level) < rankLevel(trialLevel);
   }
 
   private static List<CommitOverride> queryOverrides(SqlSession session, int ownRank)

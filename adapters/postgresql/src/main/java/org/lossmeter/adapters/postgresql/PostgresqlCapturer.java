@@ -22,7 +22,6 @@ import org.lossmeter.common.UsageException;
 import org.lossmeter.settings.ClusterCapture;
 import org.lossmeter.settings.LocalConfiguration;
 import org.lossmeter.settings.ProcessPlan;
-import org.lossmeter.settings.ReplicationSettings;
 import org.lossmeter.settings.Role;
 
 /** Captures a PostgreSQL cluster, with its Patroni if it has one. */
@@ -45,11 +44,6 @@ public final class PostgresqlCapturer implements ClusterCapturer {
   @Override
   public int countSeriesNumbers() {
     return 1;
-  }
-
-  @Override
-  public boolean isWeaker(ClusterCapture.ScopedSetting override, ReplicationSettings replication) {
-    return CommitOverrides.isWeaker(override.value(), replication);
   }
 
   @Override

@@ -106,7 +106,7 @@ class PostgresqlCaptureTest {
   }
 
   @Test
-  void levelOfARoleIsComparedWithTheTrials() throws Exception {
+  void weakLevelOfARoleCountsEvenIfTheServerHasIt() throws Exception {
     AdapterContractTest.assumeRunnable(List.of("database.type=postgresql"));
     try (DirectPostgresqlCluster cluster = new DirectPostgresqlCluster(TEMPLATES, files)) {
       cluster.startServers();
@@ -119,7 +119,7 @@ class PostgresqlCaptureTest {
       takeCapture();
     }
 
-    assertThat(readDryRun("remote_write")).doesNotContain("role payments");
+    assertThat(readDryRun("remote_write")).contains("role payments commits with");
     assertThat(readDryRun("on")).contains("role payments commits with");
   }
 
