@@ -21,7 +21,7 @@ A disk can still fill under `lossmeter trial`, which has no continuation, or if 
 
 **Tests.** `StaggeredStartsTest.stopsAttemptsThatOutgrowTheirReservationsBeforeTheyFillTheDisk` and `stopsAnOverdueAttemptWhoseBoundHasNoSlope` fail without the fix.
 
-**Cost.** An overdue attempt on a nearly full disk may be continued although it would just have fitted.
+**Cost.** An overdue attempt on a nearly full disk may be continued although it would just have fitted. The wider guard also [hid missed failovers](disk-guard-hides-missed-failover.md), until its grace period was removed.
 
 ## Staggered starts on a small disk
 

@@ -103,7 +103,7 @@ final class AttemptMonitor {
       superviseController(poll, elapsed);
       superviseLedger(poll, elapsed);
       distributePlan(poll);
-      if (context.cancellation().isCancelled() && !requestStop()) {
+      if (context.cancellation().isCancelled() && !requestStop(poll)) {
         return confirmMajority(
             poll, InvalidityRules.describeInterruption(context.cancellation().getCause()));
       }
@@ -202,19 +202,27 @@ final class AttemptMonitor {
     }
   }
 
-  /** Returns whether the attempt has a round to finish, and may use more time for it. */
-  private boolean requestStop() {
-    Duration gracePeriod = context.cancellation().getRemainingGracePeriod();
-    if (gracePeriod.isNegative()
-        || state.getAwaitedExternalStep() != null
-        || !state.hasFaultBegun()) {
+  /** Returns whether the attempt may have a round to finish, and may use more time for it. */
+  private boolean requestStop(AttemptPoll poll) {
+    Cancellation cancellation = context.cancellation();
+    if (cancellation.requiresAbort(
+        state.hasFaultBegun(),
+        poll.statuses().containsKey(getControllerAgent()),
+        state.getAwaitedExternalStep() != null)) {
       return false;
+    }
+    if (!state.hasFaultBegun()) {
+      // The controller's agent did not reply, so a later poll decides.
+      return true;
     }
     if (!stopRequested) {
       stopRequested = true;
-      context
-          .log()
-          .accept("Finishing the current round, for at most " + gracePeriod.toSeconds() + " s.");
+      String limit =
+          cancellation
+              .findRemainingGracePeriod()
+              .map(gracePeriod -> ", for at most " + gracePeriod.toSeconds() + " s")
+              .orElse("");
+      context.log().accept("Finishing the current round" + limit + ".");
     }
     agents.requestStop(getControllerAgent());
     return true;

@@ -17,7 +17,7 @@ public record CampaignLimits(int maxParallel, @Nullable Duration deadline) {
   public static final CampaignLimits NONE = new CampaignLimits(Integer.MAX_VALUE, null);
 
   /** Covers a round and the final read of a full-size trial. */
-  static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(3);
+  private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(3);
 
   /** An adopted attempt may be in a round, however short the deadline is. */
   private static final Duration MIN_GRACE_PERIOD = Duration.ofMinutes(2);

@@ -179,7 +179,7 @@ final class RunningAttempts implements AutoCloseable {
             "Profile "
                 + Phrases.replaceUnprintable(profile)
                 + " lost a write, so it runs no further round.");
-        cancellation.cancel("its profile's first loss", CampaignLimits.MAX_GRACE_PERIOD);
+        cancellation.cancelAfterRound("its profile's first loss");
       }
     }
   }
@@ -191,6 +191,7 @@ final class RunningAttempts implements AutoCloseable {
     handles.forEach(
         (key, handle) -> {
           if (!handle.cancellation.isCancelled()
+              && queue.mayInterruptTrial(key.trialId())
               && admission.shouldMoveAttempt(
                   key.trialId(),
                   handle.settings,
@@ -200,7 +201,7 @@ final class RunningAttempts implements AutoCloseable {
             context.logLine(
                 "%s: the load falls short in every recent round on %s, so other machines run the remaining rounds."
                     .formatted(key.trialId(), handle.placement.listDataPathAgents()));
-            handle.cancellation.cancel("a slow machine", CampaignLimits.MAX_GRACE_PERIOD);
+            handle.cancellation.cancelAfterRound("a slow machine");
           }
         });
   }
@@ -208,14 +209,15 @@ final class RunningAttempts implements AutoCloseable {
   /** Ends attempts after their current rounds, before they fill a disk. */
   void cancelExcessAttempts(Admission admission, Duration elapsed) {
     for (String trialId :
-        admission.listExcessTrialIds(id -> findUncancelled(id).isPresent(), elapsed)) {
+        admission.listExcessTrialIds(
+            id -> findUncancelled(id).isPresent() && queue.mayInterruptTrial(id), elapsed)) {
       findUncancelled(trialId)
           .ifPresent(
               cancellation -> {
                 context.logLine(
                     trialId
                         + ": its disk is nearly full, so a later attempt runs the remaining rounds.");
-                cancellation.cancel("a lack of disk space", CampaignLimits.MAX_GRACE_PERIOD);
+                cancellation.cancelAfterRound("a lack of disk space");
               });
     }
   }
@@ -256,7 +258,7 @@ final class RunningAttempts implements AutoCloseable {
       if (!context.getFleet().isLocal()) {
         throw cause;
       }
-      context.getCancellation().cancel("an I/O error", CampaignLimits.MAX_GRACE_PERIOD);
+      context.getCancellation().cancelAfterRound("an I/O error");
     }
     failures.put(key, failure);
     context.logLine(

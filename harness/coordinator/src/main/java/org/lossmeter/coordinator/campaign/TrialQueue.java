@@ -220,6 +220,19 @@ final class TrialQueue {
     return finished.isEmpty() ? 1 : finished.lastKey().number() + 1;
   }
 
+  /**
+   * Returns whether the scheduler may end the trial's running attempt early. An interrupted attempt
+   * uses no rerun, so only {@link #MAX_REQUEUE_COUNT} bounds those that are not continued.
+   */
+  boolean mayInterruptTrial(String trialId) {
+    Entry entry = getEntry(trialId);
+    return entry.finished.values().stream()
+            .filter(attempt -> attempt.evidence().interrupted())
+            .filter(attempt -> !AttemptChain.leavesRounds(attempt, entry.trial.expectation()))
+            .count()
+        < MAX_REQUEUE_COUNT;
+  }
+
   @Nullable AttemptSummary findResult(AttemptKey key) {
     return getEntry(key.trialId()).finished.get(key);
   }

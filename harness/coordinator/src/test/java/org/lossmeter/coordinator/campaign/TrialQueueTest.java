@@ -106,6 +106,34 @@ class TrialQueueTest {
   }
 
   @Test
+  void limitsInterruptionsThatKeepNoRound() {
+    for (int number = 1; number <= TrialQueue.MAX_REQUEUE_COUNT; number++) {
+      assertThat(queue.mayInterruptTrial(TRIAL_ID)).isTrue();
+      recordResult(number, Verdict.INVALID, INTERRUPTED);
+    }
+
+    assertThat(queue.mayInterruptTrial(TRIAL_ID)).isFalse();
+    assertThat(queue.listQueuedTrials()).hasSize(1);
+  }
+
+  /** The remaining rounds of an attempt that has run them all cannot bound its trial. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "10, false"})
+  void limitsOnlyInterruptionsThatAreNotContinued(int finishedRoundCount, boolean expected) {
+    for (int number = 1; number <= TrialQueue.MAX_REQUEUE_COUNT; number++) {
+      recordResult(
+          number,
+          Verdict.INCONCLUSIVE,
+          INTERRUPTED
+              .withSeed(number)
+              .withRounds(new RoundTally(10, 0, 0, 0, 0, 0, 0, 0, 0))
+              .withFinishedPart(new FinishedPart(finishedRoundCount, Counts.ZERO)));
+    }
+
+    assertThat(queue.mayInterruptTrial(TRIAL_ID)).isEqualTo(expected);
+  }
+
+  @Test
   void drawsReproducibleNewSeedForEachRerun() {
     CampaignTrial trial = queue.getTrial(TRIAL_ID);
 
