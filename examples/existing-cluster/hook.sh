@@ -19,31 +19,65 @@ start_servers() {
   done
 }
 
+query_patroni() {
+  curl --silent --fail --max-time 5 "http://$1:8008/$2"
+}
+
 find_primary() {
-  for host in $hosts; do
-    curl --silent --fail --output /dev/null "http://$host:8008/primary" && echo "$host" && return
+  for host in $primary $hosts; do
+    query_patroni "$host" primary >/dev/null && echo "$host" && return
   done
 }
 
-list_stuck_hosts() {
-  status=$(curl --silent --fail "http://$primary:8008/patroni")
+resolve_host() {
+  echo "$1"
+  getent ahosts "$1" | cut -d ' ' -f 1
+}
+
+# Prints the cluster's and the member's name of host $1, which Patroni may know by another name or by its address.
+find_member() {
+  echo "$members" | while read -r cluster name address _; do
+    resolve_host "${address%:*}" | grep -qxF "$(resolve_host "$1")" && echo "$cluster $name" && break
+  done | grep . || { echo "patronictl lists no member on the host $1" >&2 && false; }
+}
+
+# Fails if the state is unknown, because a missing reply is no reason to delete a standby's data.
+list_stuck_members() {
+  members=$(ssh "$leader" 'patronictl list --format tsv') || return
+  status=$(query_patroni "$leader" primary) || return
   for host in $hosts; do
+    # A standby can stream from another one.
+    status=$status$(query_patroni "$host" replica || true)
+  done
+  for host in $hosts; do
+    [ "$host" != "$leader" ] || continue
+    member=$(find_member "$host") || return
     case $status in
-      *"\"client_addr\": \"$host\""*) ;;
-      *) echo "$host" ;;
+      *"\"application_name\": \"${member#* }\""*) ;;
+      *) echo "$member" ;;
     esac
   done
 }
 
 # Patroni rewinds a former primary, but can overlook a standby that no longer streams.
+# Rebuilds one at a time, once the leader and the stuck members have been the same for 20 s. Returns when all stream.
 rebuild_stuck_standbys() {
-  deadline=$(($(date +%s) + 20))
-  while stuck_hosts=$(list_stuck_hosts) && [ -n "$stuck_hosts" ] && [ "$(date +%s)" -lt "$deadline" ]; do
+  previous_state=
+  rebuilt_member=
+  while true; do
+    if leader=$(find_primary) && stuck_members=$(list_stuck_members); then
+      [ -n "$stuck_members" ] || return 0
+      if [ "$leader $stuck_members" != "$previous_state" ]; then
+        previous_state="$leader $stuck_members"
+        deadline=$(($(date +%s) + 20))
+      elif [ "$(date +%s)" -ge "$deadline" ] && ! echo "$stuck_members" | grep -qxF "$rebuilt_member"; then
+        rebuilt_member=$(echo "$stuck_members" | head -n 1)
+        echo "$rebuilt_member" | ssh "$leader" 'xargs patronictl reinit --force'
+      fi
+    else
+      previous_state=
+    fi
     sleep 0.5
-  done
-  for host in $stuck_hosts; do
-    member=$(ssh "$primary" 'patronictl list --format tsv' | awk -v host="$host" '$3 ~ "^" host "(:|$)" { print $1, $2 }')
-    echo "$member" | ssh "$primary" 'xargs patronictl reinit --force'
   done
 }
 
@@ -86,11 +120,7 @@ case $1:${LOSSMETER_ACTION:-}:${LOSSMETER_SIGNAL:-} in
     hosts=$(printf '%s\n' "$@")
     run_on_hosts 'nft "add table ip lossmeter; delete table ip lossmeter"; systemctl kill --signal=CONT patroni || true'
     start_servers
-    until primary=$(find_primary); do sleep 0.5; done
-    hosts=$(echo "$hosts" | grep -vxF "$primary")
     rebuild_stuck_standbys
-    until stuck_hosts=$(list_stuck_hosts) && [ -z "$stuck_hosts" ]; do sleep 0.5; done
-    start_servers
     ;;
   *)
     echo "hook.sh cannot $1 the action ${LOSSMETER_ACTION:-}" >&2

@@ -10,4 +10,4 @@
 
 **Cost.** A rebuild that takes over two minutes fails the clean-up, which stops the campaign.
 
-**Test.** None in CI: the hooks need `benchmarks/existing_cluster.py`, and the double failover came by chance.
+**Test.** `ExampleHookTest.rebuildsOnlyTheStuckStandby`, on a fake cluster.
