@@ -8,6 +8,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,13 @@ public final class ProgramFiles {
 
   /** A name with spaces or other punctuation. */
   private static final Pattern QUOTED_TEXT = Pattern.compile("(['\"])(?=([^'\"\\n]{1,255})\\1)");
+
+  private static final Pattern QUOTED_FILE_NAME =
+      Pattern.compile("['\"]([\\w./-]{1,255}\\.\\w{1,16})['\"]");
+
+  /** A module's name in Perl or PHP. */
+  private static final Pattern QUALIFIED_NAME =
+      Pattern.compile("\\b\\w++(?:(?:::|\\\\)\\w++){1,16}");
 
   private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*(#|//).*");
   private static final String MODULE_EXTENSIONS = "py|p[lm]|rb|php|[cm]?[jt]s|lua|java|go";
@@ -72,21 +80,32 @@ public final class ProgramFiles {
         arguments, knownFiles, workingDirectory, isCopied, ProgramFiles::isToolInput);
   }
 
-  /** {@code filter} gets each path that a word may name, and selects the files. */
+  /** {@code pathFilter} gets each path that a word may name once, and selects the files. */
   static List<Path> listReferences(
       List<String> arguments,
       Collection<Path> knownFiles,
       @Nullable Path workingDirectory,
       Predicate<Path> isCopied,
-      Predicate<Path> filter)
+      Predicate<Path> pathFilter)
       throws IOException {
+    Set<Path> testedPaths = new HashSet<>();
+    Predicate<Path> filter = path -> testedPaths.add(path) && pathFilter.test(path);
     Set<Path> files = new LinkedHashSet<>();
     knownFiles.forEach(file -> files.add(file.normalize()));
     int knownCount = files.size();
     List<Path> directories = Stream.ofNullable(workingDirectory).toList();
+    List<String> commandWords = listWords(String.join(" ", arguments));
     // The extension is that of `python -m MODULE`.
-    addReferences(String.join(" ", arguments), directories, ".py", filter, files);
+    addReferences(commandWords, directories, ".py", filter, files);
+    ModuleResolver resolver = new ModuleResolver();
+    resolver
+        .resolveModules(
+            commandWords, directories, ModuleResolver.ALL_EXTENSIONS, /* setsSearchPath= */ true)
+        .stream()
+        .filter(filter)
+        .forEach(files::add);
     List<Path> pending = new ArrayList<>(files);
+    Set<Path> importedFiles = new HashSet<>();
     for (int index = 0; index < pending.size(); index++) {
       Path file = pending.get(index);
       List<Path> searchPath = new ArrayList<>(directories);
@@ -96,24 +115,59 @@ public final class ProgramFiles {
       String name = file.toString();
       String extension =
           MODULE_NAME.matcher(name).matches() ? name.substring(name.lastIndexOf('.')) : "";
-      addReferences(readScript(file), searchPath, extension, filter, files);
-      files.stream().skip(pending.size()).forEach(pending::add);
+      String text = readScript(file);
+      List<String> words = listWords(text);
+      List<String> pathWords = words;
+      boolean isLibraryModule =
+          importedFiles.contains(file)
+              && !extension.isEmpty()
+              && !directories.contains(file.getParent());
+      if (isLibraryModule) {
+        // The modules of packages have too many words to test each as a future output.
+        pathWords =
+            Stream.concat(
+                    words.stream()
+                        .filter(
+                            word ->
+                                searchPath.stream()
+                                    .anyMatch(base -> resolver.mayExist(word, base))),
+                    QUOTED_FILE_NAME.matcher(text).results().map(match -> match.group(1)))
+                .toList();
+      }
+      addReferences(pathWords, searchPath, extension, filter, files);
+      resolver
+          .resolveModules(
+              words, searchPath, ModuleResolver.getModuleExtensions(file), !isLibraryModule)
+          .stream()
+          .filter(filter)
+          .forEach(files::add);
+      List<Path> addedFiles = files.stream().skip(pending.size()).toList();
+      pending.addAll(addedFiles);
+      if (!extension.isEmpty()) {
+        importedFiles.addAll(addedFiles);
+      }
     }
     return files.stream().skip(knownCount).toList();
   }
 
+  private static List<String> listWords(String text) {
+    return Stream.of(
+            WORD.matcher(text).results().map(MatchResult::group),
+            QUOTED_TEXT.matcher(text).results().map(match -> match.group(2)),
+            QUALIFIED_NAME.matcher(text).results().map(MatchResult::group))
+        .flatMap(words -> words)
+        .distinct()
+        .toList();
+  }
+
   /** A word can also be a module's name, which omits {@code extension} and has dots for slashes. */
   private static void addReferences(
-      String text,
+      List<String> words,
       List<Path> directories,
       String extension,
       Predicate<Path> filter,
       Set<Path> files) {
-    Stream<String> words =
-        Stream.concat(
-            WORD.matcher(text).results().map(MatchResult::group),
-            QUOTED_TEXT.matcher(text).results().map(match -> match.group(2)));
-    for (String word : words.distinct().toList()) {
+    for (String word : words) {
       String module = word.replaceFirst("^\\.+(?=\\w)", "").replaceAll("(?<=\\w)\\.", "/");
       // "$DIRECTORY/file" leaves a word whose prefix is unknown.
       for (String name :

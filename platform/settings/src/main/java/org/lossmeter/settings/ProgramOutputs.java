@@ -41,6 +41,9 @@ public final class ProgramOutputs {
     /** Whether the program's start has removed the end of the content, or all of it. */
     boolean truncated;
 
+    /** Whether each change has kept the content, and the name is not that of a configuration. */
+    boolean appendOnly;
+
     int changeCount;
     int changeCountUnderLoad;
 
@@ -50,6 +53,7 @@ public final class ProgramOutputs {
       marker = new OutputMarker(path);
       version = created ? new Version(0, 0) : Version.readVersion(path);
       initialPrefix = created ? new byte[0] : readPrefix(path);
+      appendOnly = !ProgramFiles.hasInputName(path);
       Optional<String> recorded = marker.readBaseline();
       output = recorded.isPresent();
       if (output) {
@@ -77,6 +81,15 @@ public final class ProgramOutputs {
       }
     }
 
+    boolean hasInitialPrefix() {
+      try {
+        int index = Arrays.mismatch(readPrefix(path), initialPrefix);
+        return index < 0 || index == initialPrefix.length;
+      } catch (IOException e) {
+        return false;
+      }
+    }
+
     /** Returns whether the program has not written the file, or the user may have edited it. */
     boolean mayBeInput() {
       if (changeCount == 0) {
@@ -85,6 +98,7 @@ public final class ProgramOutputs {
       }
       return !baseline.isEmpty()
           && !truncated
+          && !appendOnly
           && changeCountUnderLoad > 0
           && changeCountUnderLoad < MIN_CHANGE_COUNT;
     }
@@ -117,7 +131,8 @@ public final class ProgramOutputs {
   }
 
   /**
-   * Marks each file that was created, or has changed repeatedly, and renews the leases.
+   * Marks each file that was created or appended to, or has changed repeatedly, and renews the
+   * leases.
    *
    * @param startingOrStopping whether the program has given no answer yet or is exiting, so that a
    *     single change counts too
@@ -129,12 +144,17 @@ public final class ProgramOutputs {
       if (!version.equals(file.version)) {
         file.changeCount++;
         file.changeCountUnderLoad += startingOrStopping ? 0 : 1;
+        long addedByteCount = version.size() - file.version.size();
+        file.appendOnly = file.appendOnly && addedByteCount >= 0 && file.hasInitialPrefix();
         file.version = version;
         if (file.changeCountUnderLoad == 0) {
           file.truncated = file.isTruncated();
         }
         file.output |=
-            startingOrStopping || file.hasLogName() || file.changeCount >= MIN_CHANGE_COUNT;
+            startingOrStopping
+                || file.hasLogName()
+                || (file.appendOnly && addedByteCount > 0)
+                || file.changeCount >= MIN_CHANGE_COUNT;
       }
       if (file.output && Files.isRegularFile(file.path)) {
         file.marker.renewLease(file.baseline, version);

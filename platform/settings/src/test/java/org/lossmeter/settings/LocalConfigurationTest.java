@@ -72,6 +72,116 @@ class LocalConfigurationTest {
     assertThat(application.computeDigest(application.hashCommand())).isNotEqualTo(digest);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          python3 app.py                | app.py              | import billing                    | billing/__init__.py
+          python3 app.py                | app.py              | import billing.db.pool            | billing/db/__init__.py
+          python3 app.py                | app.py              | from billing import pool          | billing/pool.py
+          python3 app.py                | app.py              | from billing import db            | billing/db/__init__.py
+          python3 -m billing.db.pool    | billing/db/pool.py  | from ..options import SYNC        | billing/options.py
+          python3 -m billing.db.pool    | billing/db/pool.py  | from .. import options            | billing/options.py
+          python3 -m billing            | billing/__init__.py | pass                              | billing/__main__.py
+          PYTHONPATH=src python3 app.py | app.py              | from billing import pool          | src/billing/pool.py
+          python3 $ROOT/app.py          | app.py              | sys.path.add('lib'); import pool  | lib/pool.py
+          cd src && python3 app.py      | src/app.py          | import billing                    | src/billing/__init__.py
+          python3 payments              | payments            | import billing                    | billing.py
+          perl app.pl                   | app.pl              | use Billing::Db::Pool;            | Billing/Db/Pool.pm
+          perl -I lib app.pl            | app.pl              | use Billing;                      | lib/Billing.pm
+          python3 -m billing            | billing/__init__.py | run('cat sql/options')            | billing/sql/options
+          node app.js                   | app.js              | require('./billing')              | billing/index.js
+          node app.cjs                  | app.cjs             | require('./billing.service')      | billing.service.js
+          """)
+  void applicationsDigestFollowsTheImportedModulesOfAPackage(
+      String script, String importer, String statement, String module) throws IOException {
+    Application application = loadScript(script);
+    writeSource(importer, statement);
+    Path moduleFile = writeSource(module, "on");
+    List<String> safe = application.hashCommand();
+
+    Files.writeString(moduleFile.resolveSibling("unused.py"), "local");
+    assertThat(application.hashCommand()).as("with a module that is not imported").isEqualTo(safe);
+
+    Files.writeString(moduleFile, "local");
+    assertThat(application.hashCommand()).isNotEqualTo(safe);
+  }
+
+  @Test
+  void applicationsDigestOmitsTheOutputOfAPackage() throws IOException {
+    Application application = loadScript("python3 -m billing");
+    writeSource("billing/__init__.py", "open('receipts.txt', 'a')");
+    List<String> expectedWords = application.hashCommand();
+
+    assertThat(simulateRewrite(application, directory.resolve("receipts.txt")))
+        .isEqualTo(expectedWords);
+  }
+
+  @Test
+  void modulesOfAPackageImportFromTheScriptsDirectory() throws IOException {
+    Application application = loadScript("python3 src/app.py");
+    writeSource("src/app.py", "import billing");
+    writeSource("src/billing/__init__.py", "from store import pool");
+    Path moduleFile = writeSource("src/store/pool.py", "on");
+    List<String> safe = application.hashCommand();
+
+    Files.writeString(moduleFile, "local");
+
+    assertThat(application.hashCommand()).isNotEqualTo(safe);
+  }
+
+  @Test
+  void cycleOfLinksAddsNoModule() throws IOException {
+    Application application = loadScript("cd current; cd latest; . app.sh");
+    List<String> expectedWords = application.hashCommand();
+
+    Files.createSymbolicLink(directory.resolve("current"), Path.of("."));
+    Files.createSymbolicLink(directory.resolve("latest"), Path.of("."));
+
+    assertThat(application.hashCommand()).hasSameElementsAs(expectedWords).hasSizeLessThan(5);
+  }
+
+  private Path writeSource(String name, String text) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1700000000 db1\n"})
+  void outputThatGetsOneLinePerTrialKeepsItsVersion(String initialContent) throws IOException {
+    Application application = loadScript("./pay >>failovers.txt");
+    Path file = Files.writeString(directory.resolve("failovers.txt"), initialContent);
+    List<String> expectedWords = simulateAppendUnderLoad(application, file);
+
+    assertThat(simulateAppendUnderLoad(application, file)).isEqualTo(expectedWords);
+    assertThat(simulateAppendUnderLoad(application, file)).isEqualTo(expectedWords);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pool.conf", ".pgopts"})
+  void appendToAnInputUnderLoadChangesTheVersion(String name) throws IOException {
+    Application application = loadScript(". ./" + name);
+    Path file = Files.writeString(directory.resolve(name), "sync=on\n");
+    List<String> safe = application.hashCommand();
+
+    assertThat(simulateAppendUnderLoad(application, file)).isNotEqualTo(safe);
+
+    application.createOutputObserver().finishObservation();
+    assertThat(application.hashCommand()).contains(Sha256.computeHex(file));
+  }
+
+  /** Returns the next trial's words. */
+  private static List<String> simulateAppendUnderLoad(Application application, Path file)
+      throws IOException {
+    ProgramOutputs outputs = application.createOutputObserver();
+    Files.writeString(file, "line\n", StandardOpenOption.APPEND);
+    outputs.pollFiles(/* startingOrStopping= */ false);
+    outputs.finishObservation();
+    return application.hashCommand();
+  }
+
   @Test
   void applicationsDigestOmitsAnOutputOfAnyName() throws IOException {
     Application application = loadScript("tee $1 >state.json");
@@ -94,7 +204,7 @@ class LocalConfigurationTest {
     String initialDigest = Sha256.computeHex(file);
     ProgramOutputs outputs = application.createOutputObserver();
 
-    for (String content : List.of("12", "123", "1234")) {
+    for (String content : List.of("22", "333", "4444")) {
       assertThat(application.hashCommand()).contains(Sha256.computeHex(file));
       Files.writeString(file, content);
       outputs.pollFiles(/* startingOrStopping= */ false);
