@@ -1,5 +1,7 @@
 # Where the night's time goes
 
+[The full night under machine faults](night-under-faults.md) has the current figures.
+
 ## Questions that need many machines
 
 A 32-core machine holds five full trials, so it cannot show these:

@@ -10,3 +10,5 @@ The round rightly got `unplanned_database_fault`.
 **Not reproduced.** A later trial stopped and continued the built-in primary 660 times at 3,000 writes/s, and paused it until its failover in 12 rounds. No node exited, and every round was `zero_loss`.
 Neither did one in the 120 rounds of [the oracle's full-size run](../oracle-at-full-size.md). A stopped process can exit only by SIGKILL, or after SIGCONT. The parent-death signal is no explanation, because that build
 already started all processes from one permanent thread. The exit code was not kept.
+
+No node exited in the 3,000 `pause` rounds of [the full night](../night-under-faults.md) either, where no other program shared the machines.
