@@ -20,7 +20,7 @@ a profile's first loss and a local I/O error had the same grace period. None of 
 Counting the guard's interruptions against `max_reruns` was rejected: a valid recording does not say who asked for the stop, and a signal must use no rerun.
 The guard still assumes the mean rate of growth. A needless stop now costs only a continuation.
 
-**Tests.** `CancellationTest`, `TrialQueueTest.limitsInterruptionsThatKeepNoRound` and `limitsOnlyInterruptionsThatAreNotContinued`. They test new methods, so they were not run without the fix.
+**Tests.** `DiskGuardTest` runs a real coordinator, and fails if the guard has its grace period again. Also `CancellationTest`, `TrialQueueTest.limitsInterruptionsThatKeepNoRound` and `limitsOnlyInterruptionsThatAreNotContinued`. These three test new methods, so they were not run without the fix.
 
 **Cost.** A disk can fill during a hanging round. The attempt then ends as `harness_failed`, and uses a rerun unless it is continued.
 

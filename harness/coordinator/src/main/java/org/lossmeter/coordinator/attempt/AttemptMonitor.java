@@ -77,6 +77,8 @@ final class AttemptMonitor {
   Invalidity awaitEnd(Invalidity stopped, Consumer<AttemptProgress> listener)
       throws IOException, InterruptedException {
     while (true) {
+      // A poll from before the cancellation may lack a fault that had begun by then.
+      boolean cancelled = context.cancellation().isCancelled();
       AttemptPoll poll = pollStatuses();
       reportFailures(poll);
       AttemptProgress progress = state.getProgress();
@@ -103,7 +105,7 @@ final class AttemptMonitor {
       superviseController(poll, elapsed);
       superviseLedger(poll, elapsed);
       distributePlan(poll);
-      if (context.cancellation().isCancelled() && !requestStop(poll)) {
+      if (cancelled && !requestStop(poll)) {
         return confirmMajority(
             poll, InvalidityRules.describeInterruption(context.cancellation().getCause()));
       }

@@ -63,6 +63,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   private final Map<Path, String> failingMethods = new ConcurrentHashMap<>();
   private volatile Set<String> methodsFailingEverywhere = Set.of();
+  private volatile boolean reportsFullDisks;
 
   SimulatedFleet(Path directory, int agentCount, int coresPerAgent) throws IOException {
     this.coresPerAgent = coresPerAgent;
@@ -112,6 +113,11 @@ final class SimulatedFleet implements AutoCloseable {
 
   void failCallsEverywhere(String... methodNames) {
     methodsFailingEverywhere = Set.of(methodNames);
+  }
+
+  /** Makes every agent report 0 free bytes. Writes still succeed. */
+  void reportFullDisks() {
+    reportsFullDisks = true;
   }
 
   void reconnectAgent(Endpoint agent) throws IOException {
@@ -205,18 +211,17 @@ final class SimulatedFleet implements AutoCloseable {
                               .startAttempt((long) arguments[0], (AttemptPlan) arguments[1])
                               .thenRun(
                                   () -> startControllerOnce((AttemptPlan) arguments[1], service));
-                      case "getMachine" ->
-                          service.getMachine().thenApply(SimulatedFleet::removeUsage);
+                      case "getMachine" -> service.getMachine().thenApply(this::removeUsage);
                       default -> method.invoke(service, arguments);
                     });
   }
 
   /** The load of the test's machine says nothing about a simulated one. */
-  private static MachineInfo removeUsage(MachineInfo info) {
+  private MachineInfo removeUsage(MachineInfo info) {
     return new MachineInfo(
         info.cores(),
         info.memoryBytes(),
-        info.freeDiskBytes(),
+        reportsFullDisks ? 0 : info.freeDiskBytes(),
         info.version(),
         info.generation(),
         null,
