@@ -42,7 +42,7 @@ import org.lossmeter.simulation.kernel.Simulator;
 /**
  * A finding that the ledger or an agent has recorded outlasts every later failure of the harness.
  */
-class RecordedFindingsTest {
+public class RecordedFindingsTest {
   private final FakeTrial trial = FakeTrial.ofRounds(3).electAfterEachKill();
 
   @Test
@@ -65,6 +65,7 @@ class RecordedFindingsTest {
     Invalidity abort = trial.runToAbort();
 
     assertThat(abort.cause()).isEqualTo(Invalidity.Cause.AGENT_LOST);
+    assertThat(ledgerAgent.segments.listSegments()).as("segments after the abort").isNotEmpty();
     assertThat(ledgerAgent.segments.listFindings())
         .extracting(round -> round.lossBounds().lower())
         .containsExactly(20L);

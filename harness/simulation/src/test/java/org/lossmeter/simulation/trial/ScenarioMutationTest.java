@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lossmeter.simulation.controller.FaultStepsTest;
+import org.lossmeter.simulation.controller.RecordedFindingsTest;
 import org.lossmeter.simulation.kernel.SourceMutant;
 
 /** Disables the branch that a named scenario guards. The scenario must then fail. */
@@ -32,6 +33,14 @@ class ScenarioMutationTest {
           "controller.round.FaultStage",
           "HarnessFailureRules.AGENT_LEASE.toMillis()",
           "0");
+  private static final SourceMutant NO_REMAINDER =
+      new SourceMutant(CONTROLLER, "controller.LoadPhase", "observing ?", "false ?");
+  private static final SourceMutant NO_PROPOSAL =
+      new SourceMutant(
+          CONTROLLER,
+          "controller.log.ControllerLog",
+          "proposeValue(key, proposal, store)",
+          "proposeValue(key, proposal, DecisionProposal.Store.NONE)");
   private static final SourceMutant SHORT_WINDOW =
       new SourceMutant(
           CONTROLLER, "controller.round.RoundSequence", "start.loadInterrupted()", "false");
@@ -230,12 +239,18 @@ class ScenarioMutationTest {
             TwinScenarioTest.class,
             "restartAfterTheDecisionOfALosingRoundKeepsItsLoss",
             "RECORDED_FINDING_OUTLASTS_FAILURE",
-            new SourceMutant(CONTROLLER, "controller.LoadPhase", "observing ?", "false ?"),
-            new SourceMutant(
-                CONTROLLER,
-                "controller.log.ControllerLog",
-                "proposeValue(key, proposal, store)",
-                "proposeValue(key, proposal, DecisionProposal.Store.NONE)")),
+            NO_REMAINDER,
+            NO_PROPOSAL),
+        describeDefect(
+            RecordedFindingsTest.class,
+            "replacementPublishesACommittedRoundBeforeItAborts",
+            "segments after the abort",
+            NO_REMAINDER),
+        describeDefect(
+            RecordedFindingsTest.class,
+            "committedFailureCountsIfNoControllerOutlastsItsDecision",
+            "[unresolved rounds]",
+            NO_PROPOSAL),
         describeDefect(
             TwinScenarioTest.class,
             "restartAfterAFailedRestoreKeepsItsRoundUnresolved",
