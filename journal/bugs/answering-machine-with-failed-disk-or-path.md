@@ -11,7 +11,7 @@
 **Cause.** The controller's probe only read the agent's clock, so such a machine [counted as answering](../repeat-instead-of-excuse.md).
 
 **Fix.** The probe has the agent overwrite one block, and connect to the attempt's other needed agents (`MachineHealth`). An outage of 2 s is silence, so the operation is repeated. One of 90 s is a lost machine.
-A failed write counts as a full disk. The rules are unchanged.
+A failed write counts as a full disk. The rules are unchanged. This first version [excused too much](unrelated-outage-excuses-missed-failover.md).
 
 | Option that lost | Why |
 |---|---|

@@ -88,7 +88,12 @@ final class MachineHealth {
       LOGGER.warn(
           "This machine counts as lost: its disk has not replied for {} s, and one of the agents {} for {} s",
           diskOutage.toSeconds(),
-          peers,
+          peers.stream()
+              .filter(
+                  peer ->
+                      getPeerCheck(peer).hasSucceeded()
+                          && getPeerCheck(peer).measureOutage().compareTo(MAX_OUTAGE) >= 0)
+              .toList(),
           peerOutage.toSeconds());
       lossListener.run();
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.PermanentSetupException;
 import org.lossmeter.common.Endpoint;
 import org.lossmeter.common.Failures;
+import org.lossmeter.common.fact.ProcessGraph;
 import org.lossmeter.controller.async.Futures;
 import org.lossmeter.controller.async.LoadClock;
 import org.lossmeter.controller.async.Timers;
@@ -23,8 +24,9 @@ import org.lossmeter.settings.AttemptPlan;
 
 /**
  * Tells a failure of the database from one of the machines that an operation needs. An operation
- * has failed only by a reply, or by a timeout during which those machines answered. A machine whose
- * disk stalls, or that cannot reach another of them, counts as silent.
+ * has failed only by a reply, or by a timeout during which those machines answered. A machine of
+ * the system under test also counts as silent if its disk stalls, or a path between its processes
+ * fails.
  */
 public final class MachineMonitor {
   /** The interval between the probes of an agent, and the timeout of each. */
@@ -36,8 +38,10 @@ public final class MachineMonitor {
   private final Timers timers;
   private final LoadClock clock;
   private final Set<AgentPort> silentAgents = new HashSet<>();
+  private final OutageTracker outages = new OutageTracker();
+  private final OutageTracker clusterOutages = new OutageTracker();
+  private final ProcessGraph topology;
   private Supplier<List<RoundObservation>> rounds = List::of;
-  private long lastSilenceMillis = Long.MIN_VALUE;
   private long lastPauseMillis = Long.MIN_VALUE;
 
   /** What the machines did during an operation that did not succeed. */
@@ -61,6 +65,7 @@ public final class MachineMonitor {
     this.processMonitor = processMonitor;
     this.timers = timers;
     this.clock = clock;
+    this.topology = plan.settings().createProcessGraph();
   }
 
   /** Requires a running clock. {@code begunRounds} supplies the rounds that have a step so far. */
@@ -69,18 +74,28 @@ public final class MachineMonitor {
     timers.superviseTask(timers.pollUntil(PROBE_INTERVAL, this::probePeriodically));
   }
 
-  /** Returns the last time at which a machine was known to be silent, or {@link Long#MIN_VALUE}. */
-  public long getLastSilenceMillis() {
-    return lastSilenceMillis;
+  /** Returns the outages of all needed machines. */
+  public OutageTracker getOutages() {
+    return outages;
+  }
+
+  /** Returns the outages that can delay a failover, or hide it from the controller. */
+  public OutageTracker getClusterOutages() {
+    return clusterOutages;
   }
 
   /**
    * Runs {@code operation} until it has {@code succeeded}, or has failed while neither a machine
-   * nor the controller was silent, or a machine has failed. Returns the last result. After a
-   * failure, {@link #listFailures} is up to date.
+   * nor the controller was silent, or a machine has failed, or the {@link RestartLimit} is reached.
+   * Returns the last result. After a failure, {@link #listFailures} is up to date.
    */
   public <T> CompletableFuture<T> repeatIfInterrupted(
       Supplier<CompletableFuture<T>> operation, Predicate<T> succeeded) {
+    return repeatIfInterrupted(operation, succeeded, new RestartLimit());
+  }
+
+  private <T> CompletableFuture<T> repeatIfInterrupted(
+      Supplier<CompletableFuture<T>> operation, Predicate<T> succeeded, RestartLimit limit) {
     long startMillis = clock.getMillis();
     CompletableFuture<T> result = operation.get();
     return result
@@ -91,8 +106,11 @@ public final class MachineMonitor {
                     : checkAvailability(startMillis)
                         .thenCompose(
                             availability ->
-                                !isPermanent(failure) && wasInterrupted(availability, startMillis)
-                                    ? repeatIfInterrupted(operation, succeeded)
+                                !isPermanent(failure)
+                                        && wasInterrupted(availability, startMillis)
+                                        && limit.tryRestart(
+                                            Math.max(outages.getStartMillis(), lastPauseMillis))
+                                    ? repeatIfInterrupted(operation, succeeded, limit)
                                     : result))
         .thenCompose(Function.identity());
   }
@@ -120,7 +138,9 @@ public final class MachineMonitor {
                 return Availability.FAILED;
               }
               List.copyOf(silentAgents).forEach(agent -> recordProbe(agent, true));
-              return lastSilenceMillis > millis ? Availability.INTERRUPTED : Availability.ANSWERED;
+              return outages.getEndMillis() > millis
+                  ? Availability.INTERRUPTED
+                  : Availability.ANSWERED;
             });
   }
 
@@ -190,12 +210,22 @@ public final class MachineMonitor {
                 agent ->
                     timers
                         .awaitReply(agent.probeMachine(listPeers(agent, needed)), PROBE_INTERVAL)
-                        .handle((healthy, failure) -> failure == null && healthy)
+                        .handle(
+                            (healthy, failure) ->
+                                failure == null && (healthy || !hostsCluster(agent)))
                         .thenAccept(replied -> recordProbe(agent, replied))));
   }
 
+  /** Returns the other machines to which the system under test connects from {@code agent}. */
   private List<Endpoint> listPeers(AgentPort agent, List<AgentPort> needed) {
-    return agents.listNonLedgerProcesses().stream()
+    List<String> processes = listClusterProcesses();
+    List<String> servers =
+        processes.stream()
+            .filter(process -> agents.getHost(process).equals(agent))
+            .flatMap(process -> topology.listServers(process).stream())
+            .toList();
+    return processes.stream()
+        .filter(servers::contains)
         .filter(
             process ->
                 needed.contains(agents.getHost(process)) && !agents.getHost(process).equals(agent))
@@ -209,18 +239,37 @@ public final class MachineMonitor {
       silentAgents.add(agent);
     }
     if (!replied || silentAgents.remove(agent)) {
-      lastSilenceMillis = clock.getMillis();
+      outages.recordSilence(clock.getMillis());
+      // Only the silence of other agents shows that the controller cannot reach an attached
+      // cluster.
+      if (hostsCluster(agent) || agent.equals(agents.getLocalAgent()) || isAttached()) {
+        clusterOutages.recordSilence(clock.getMillis());
+      }
     }
   }
 
+  private boolean hostsCluster(AgentPort agent) {
+    return agents.getHosts(listClusterProcesses()).contains(agent);
+  }
+
+  /** Returns the processes of the system under test that run on agents. */
+  private List<String> listClusterProcesses() {
+    return agents.listNonLedgerProcesses().stream()
+        .filter(process -> !isAttached() && plan.getProcess(process).role().isUnderTest())
+        .toList();
+  }
+
   /** No agent hosts a node of an attached cluster. */
+  private boolean isAttached() {
+    return plan.settings().database().cluster() != null;
+  }
+
   private List<AgentPort> listNeededAgents() {
-    boolean attached = plan.settings().database().cluster() != null;
     List<AgentPort> targetedAgents = listTargetedAgents();
     return agents
         .getHosts(
             agents.listNonLedgerProcesses().stream()
-                .filter(process -> !attached || !plan.getProcess(process).role().isUnderTest())
+                .filter(process -> !isAttached() || !plan.getProcess(process).role().isUnderTest())
                 .toList())
         .stream()
         .filter(agent -> !targetedAgents.contains(agent))

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.MachineMonitor;
+import org.lossmeter.controller.agents.RestartLimit;
 import org.lossmeter.recording.observation.RoleObservation;
 
 /**
@@ -24,29 +25,34 @@ public record SettleCondition(TrialContext context, long fromMillis, Duration se
   /**
    * Returns whether the cluster settled within {@code failover.deadline} and {@code settleTime}.
    * Time that it has already spent without any change counts towards that timeout, which starts
-   * again when a silent machine returns.
+   * again when a silent machine returns, within a {@link RestartLimit}.
    */
   public CompletableFuture<Boolean> awaitSettled() {
+    return awaitSettled(new RestartLimit());
+  }
+
+  private CompletableFuture<Boolean> awaitSettled(RestartLimit limit) {
     long startMillis =
         Math.max(
             Math.max(fromMillis, context.monitor().getLastChangeMillis()),
-            context.machines().getLastSilenceMillis());
+            context.machines().getOutages().getEndMillis());
     return waitSince(startMillis)
         .thenCompose(
             settled ->
                 settled
                     ? CompletableFuture.completedFuture(true)
-                    : repeatIfInterrupted(startMillis));
+                    : repeatIfInterrupted(startMillis, limit));
   }
 
-  private CompletableFuture<Boolean> repeatIfInterrupted(long startMillis) {
+  private CompletableFuture<Boolean> repeatIfInterrupted(long startMillis, RestartLimit limit) {
     return context
         .machines()
         .checkAvailability(startMillis)
         .thenCompose(
             availability ->
                 availability == MachineMonitor.Availability.INTERRUPTED
-                    ? awaitSettled()
+                        && limit.tryRestart(context.machines().getOutages().getStartMillis())
+                    ? awaitSettled(limit)
                     : CompletableFuture.completedFuture(findPrimary().isPresent()));
   }
 

@@ -9,6 +9,7 @@ import org.lossmeter.common.Event;
 import org.lossmeter.common.EventKinds;
 import org.lossmeter.controller.TrialContext;
 import org.lossmeter.controller.agents.MachineMonitor;
+import org.lossmeter.controller.agents.RestartLimit;
 import org.lossmeter.controller.log.DecisionProposal;
 import org.lossmeter.controller.log.LogSequence;
 import org.lossmeter.recording.observation.RoundObservation;
@@ -18,7 +19,8 @@ import org.lossmeter.settings.Role;
 
 /**
  * Records each {@code failover.deadline} that expires without a single primary, although the
- * controller ran and every machine answered throughout. No later failure of the harness excuses it.
+ * controller ran and the cluster's machines answered throughout, or outages have reached the {@link
+ * RestartLimit}. No later failure of the harness excuses it.
  */
 final class FailoverDeadlines {
   private final TrialContext context;
@@ -61,7 +63,7 @@ final class FailoverDeadlines {
     unread = round;
     nodesMayReturn = mayRestartNodes;
     if (round.effectsEndMillis() != null && !HarnessFailureRules.mayLackPrimary(round)) {
-      context.timers().superviseTask(awaitDeadline(number, round));
+      context.timers().superviseTask(awaitDeadline(number, round, new RestartLimit()));
     }
   }
 
@@ -91,15 +93,20 @@ final class FailoverDeadlines {
         .toList();
   }
 
-  /** The deadline starts again after each silence of a machine or of the controller. */
+  /**
+   * The deadline starts again after a silence of one of the cluster's machines or of the
+   * controller.
+   */
   private long findStartMillis(RoundObservation round) {
     return Math.max(
         Objects.requireNonNull(round.effectsEndMillis()),
         Math.max(
-            context.machines().getLastSilenceMillis(), context.monitor().getLastGapEndMillis()));
+            context.machines().getClusterOutages().getEndMillis(),
+            context.monitor().getLastGapEndMillis()));
   }
 
-  private CompletableFuture<?> awaitDeadline(int number, RoundObservation round) {
+  private CompletableFuture<?> awaitDeadline(
+      int number, RoundObservation round, RestartLimit limit) {
     long startMillis = findStartMillis(round);
     long dueMillis = startMillis + context.getFailoverSettings().deadline().toMillis();
     return context
@@ -113,7 +120,8 @@ final class FailoverDeadlines {
                         .checkAvailability(startMillis)
                         .thenAccept(
                             availability ->
-                                handleExpiry(number, round, startMillis, dueMillis, availability))
+                                handleExpiry(
+                                    number, round, startMillis, dueMillis, availability, limit))
                     : CompletableFuture.<Void>completedFuture(null));
   }
 
@@ -122,12 +130,17 @@ final class FailoverDeadlines {
       RoundObservation round,
       long startMillis,
       long dueMillis,
-      MachineMonitor.Availability availability) {
+      MachineMonitor.Availability availability,
+      RestartLimit limit) {
     if (availability == MachineMonitor.Availability.FAILED || !round.equals(unread)) {
       return;
     }
-    if (findStartMillis(round) > startMillis) {
-      context.timers().superviseTask(awaitDeadline(number, round));
+    long outageMillis =
+        Math.max(
+            context.machines().getClusterOutages().getStartMillis(),
+            context.monitor().getLastGapEndMillis());
+    if (findStartMillis(round) > startMillis && limit.tryRestart(outageMillis)) {
+      context.timers().superviseTask(awaitDeadline(number, round, limit));
       return;
     }
     Expiry expiry = new Expiry(number, dueMillis);

@@ -3,9 +3,13 @@ package org.lossmeter.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.common.Event;
+import org.lossmeter.common.EventKinds;
 import org.lossmeter.recording.Invalidity;
 import org.lossmeter.recording.observation.Observations;
 import org.lossmeter.recording.observation.RestoreObservation;
@@ -106,6 +110,57 @@ class SilentMachineTest {
         .allMatch(round -> round.finished());
   }
 
+  /** The primary is killed at 10 s, and the deadline is 30 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outageOfAWorkersMachineRestartsNoDeadline(boolean diskOnly) {
+    FakeTrial delayed = createTrialWithElectionAt(60_000);
+    FakeAgent workerAgent = delayed.moveToOwnAgent("worker-1");
+    delayed.runAt(33_000, () -> workerAgent.healthy = false);
+    delayed.runAt(33_000, () -> workerAgent.reachable = diskOnly);
+    delayed.runAt(37_000, () -> workerAgent.healthy = true);
+    delayed.runAt(37_000, () -> workerAgent.reachable = true);
+
+    delayed.runToRecording();
+
+    assertThat(listExpiryTimes(delayed)).isNotEmpty().allMatch(millis -> millis < 60_000);
+  }
+
+  @Test
+  void onlyPathsWithinTheSystemUnderTestAreProbed() {
+    FakeAgent workerAgent = trial.moveToOwnAgent("worker-1");
+    FakeAgent managerAgent = trial.moveToOwnAgent("failover-manager");
+
+    trial.runToRecording();
+
+    assertThat(workerAgent.probedPeers).isEmpty();
+    assertThat(managerAgent.probedPeers)
+        .containsExactly(trial.getPlan().getProcess("database-1").agent());
+  }
+
+  @Test
+  void recurringOutagesRestartADeadlineOnlyTwice() {
+    FakeTrial delayed = createTrialWithElectionAt(150_000);
+    scheduleDiskStalls(delayed, delayed.agent);
+
+    delayed.runToRecording();
+
+    assertThat(listExpiryTimes(delayed)).isNotEmpty().allMatch(millis -> millis < 105_000);
+  }
+
+  /** A try of the restore takes about 2 minutes. */
+  @ParameterizedTest
+  @CsvSource({"worker-1, 200000", "failover-manager, 500000"})
+  void recurringDiskStallsHideNoFailedRestore(String process, long recoveryMillis) {
+    scheduleDiskStalls(trial, trial.moveToOwnAgent(process));
+    trial.cluster.restoreFailure = timeout;
+    trial.runAt(recoveryMillis, () -> trial.cluster.restoreFailure = null);
+
+    assertThat(trial.runToRecording().observations().roundsFailure())
+        .extracting(RoundsFailure::kind)
+        .isEqualTo(RoundsFailure.Kind.RESTORE);
+  }
+
   @Test
   void stalledLedgerFailsNoRestore() {
     trial.agent.restoreListener =
@@ -138,6 +193,28 @@ class SilentMachineTest {
 
     assertThat(trial.agent.segments.reconcile(abort).trial().observations().roundsFailure())
         .isNull();
+  }
+
+  private static FakeTrial createTrialWithElectionAt(long millis) {
+    FakeTrial delayed = FakeTrial.ofRounds(2);
+    delayed.electAt(millis, "database-2", 2);
+    delayed.runAt(millis + 1_000, delayed::electAfterEachKill);
+    return delayed;
+  }
+
+  private static void scheduleDiskStalls(FakeTrial running, FakeAgent agent) {
+    for (long millis = 12_000; millis < 600_000; millis += 10_000) {
+      running.runAt(millis, () -> agent.healthy = false);
+      running.runAt(millis + 2_000, () -> agent.healthy = true);
+    }
+  }
+
+  private static List<Long> listExpiryTimes(FakeTrial ended) {
+    return ended.agent.segments.listSegments().stream()
+        .flatMap(segment -> segment.recording().events().stream())
+        .filter(event -> event.kind().equals(EventKinds.DEADLINE_EXPIRED))
+        .map(event -> event.readNumber(Event.MILLIS, Long.MAX_VALUE))
+        .toList();
   }
 
   private void assertOutcome(boolean recovers, RoundsFailure.Kind kind) {
