@@ -99,4 +99,4 @@ The disks decide the density: the machines were 39% idle, but a third trial does
 | The ledger machine's cut emptied its unpacked distribution, which delayed its return | `benchmarks/night/install` syncs it |
 | The manual did not state the coordinator's disk | It does now |
 | The cut emptied 6,446 files in `round-findings`. All but 33, of three ended attempts, were written again | None: lossmeter never reads them |
-| After the one-way partition, an attempt whose controller had moved to a ledger machine had ten inconclusive rounds | None. The cause was not traced |
+| After two controllers had moved, 13 load bursts had no effect | [A successor adopts the workers' schedule](bugs/burst-ignored-after-takeover.md) |

@@ -3,7 +3,6 @@ package org.lossmeter.controller.load;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,11 +114,6 @@ public final class WorkerGroup {
     return requestStatuses(STATUS_TIMEOUT, WorkerApi::getStatus)
         .thenApply(
             replies -> {
-              schedule =
-                  replies.values().stream()
-                      .map(WorkerStatus::rateSchedule)
-                      .max(Comparator.comparingInt(RateSchedule::countRevisions))
-                      .orElse(schedule);
               // A clock ahead of any worker's would count slots as due that the worker never
               // missed.
               long elapsedMillis =
@@ -415,6 +409,10 @@ public final class WorkerGroup {
         .thenApply(
             status -> {
               history.recordStatus(worker, status);
+              // A worker that was silent at a takeover would ignore every older revision.
+              if (status.rateSchedule().countRevisions() > schedule.countRevisions()) {
+                schedule = status.rateSchedule();
+              }
               return status;
             });
   }

@@ -162,7 +162,9 @@ final class FakeWorker implements WorkerApi {
 
   @Override
   public CompletableFuture<Void> setRateSchedule(RateSchedule newSchedule) {
-    schedule = newSchedule;
+    if (newSchedule.countRevisions() >= schedule.countRevisions()) {
+      schedule = newSchedule;
+    }
     return Futures.createCompleted();
   }
 

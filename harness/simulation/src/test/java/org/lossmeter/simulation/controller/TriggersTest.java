@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lossmeter.load.RateSchedule;
 import org.lossmeter.recording.observation.StepObservation;
 
 class TriggersTest {
@@ -162,6 +163,24 @@ class TriggersTest {
     FakeTrial trial = createTrial("{action: load-burst, factor: 2, duration: 400ms}", KILL);
     trial.worker.replyDelayMillis = 600;
     trial.electAt(16_000, "database-3", 2);
+
+    assertThat(trial.runRound().steps().get(0).effects().get(0).count()).isBetween(370L, 400L);
+  }
+
+  @Test
+  void burstHasItsEffectAfterATakeoverThatNoWorkerAnswered() {
+    FakeTrial trial = createTrial("{action: load-burst, factor: 2, duration: 400ms}", KILL);
+    RateSchedule earlierBursts =
+        new RateSchedule(List.of(), new RateSchedule.Burst(3, 0, 1_000, 1_100, 2));
+    trial.runAt(
+        2_000,
+        () -> {
+          trial.worker.replyDelayMillis = 1_500;
+          trial.worker.setRateSchedule(earlierBursts);
+          trial.startController();
+        });
+    trial.runAt(6_000, () -> trial.worker.replyDelayMillis = 0);
+    trial.electAt(25_000, "database-3", 2);
 
     assertThat(trial.runRound().steps().get(0).effects().get(0).count()).isBetween(370L, 400L);
   }
