@@ -86,22 +86,30 @@ class PostgresqlCaptureTest {
       assertThat(takeCapture().get("unreproduced")).isEmpty();
 
       cluster.runQuery(shopUrl, "ALTER TABLE orders SET UNLOGGED");
-      cluster.runQuery(
-          shopUrl,
-          """
+      boolean hasLoginTriggers =
+          !cluster
+              .runQuery(
+                  shopUrl, "SELECT 1 WHERE current_setting('server_version_num')::int >= 170000")
+              .isEmpty();
+      if (hasLoginTriggers) {
+        cluster.runQuery(
+            shopUrl,
+            """
           CREATE FUNCTION on_login() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
           CREATE EVENT TRIGGER prepare_session ON login EXECUTE FUNCTION on_login()
           """);
+      }
       runSql(cluster, "REVOKE CONNECT ON DATABASE vault FROM PUBLIC");
       runSql(cluster, "CREATE DATABASE warehouse CONNECTION LIMIT 0");
 
       assertThat(takeCapture().get("unreproduced"))
           .map(JsonNode::asText)
-          .satisfiesExactly(
-              fact -> assertThat(fact).contains("shop", "unlogged", "public.orders"),
-              fact -> assertThat(fact).contains("shop", "login trigger", "prepare_session"),
-              fact -> assertThat(fact).contains("vault", "cannot read"),
-              fact -> assertThat(fact).contains("warehouse", "cannot read"));
+          .hasSize(hasLoginTriggers ? 4 : 3)
+          .anyMatch(fact -> fact.matches(".*shop.*unlogged.*public.orders"))
+          .anyMatch(fact -> fact.matches(".*vault.*cannot read.*"))
+          .anyMatch(fact -> fact.matches(".*warehouse.*cannot read.*"))
+          .filteredOn(fact -> fact.matches(".*shop.*login trigger prepare_session.*"))
+          .hasSize(hasLoginTriggers ? 1 : 0);
     }
   }
 
