@@ -3,10 +3,14 @@ package org.lossmeter.agent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.lossmeter.common.UsageException;
 import org.lossmeter.control.MachineInfo;
 import org.lossmeter.process.Commands;
+import org.lossmeter.settings.Action;
+import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LoadSettings;
+import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 import org.lossmeter.settings.topology.ProcessSpec;
@@ -40,6 +44,12 @@ public final class MachineRequirements {
     return openFileLimit - AGENT_DESCRIPTOR_COUNT;
   }
 
+  /** The inverse of {@link #computeUsableDescriptorCount}. */
+  public static long computeOpenFileLimit(long usableDescriptorCount) {
+    return Math.min(usableDescriptorCount, Long.MAX_VALUE - AGENT_DESCRIPTOR_COUNT)
+        + AGENT_DESCRIPTOR_COUNT;
+  }
+
   /** Returns what {@code process} adds to its agent, or to the JVM that its ledger nodes share. */
   public static long estimateDescriptorCount(ProcessSpec process, TrialSettings settings) {
     return process.role() == Role.LEDGER
@@ -49,6 +59,19 @@ public final class MachineRequirements {
 
   public static int countClientConnections(LoadSettings load) {
     return (load.clients() - 1) / load.clientsPerConnection() + 1;
+  }
+
+  /**
+   * Returns whether a database node's agent relays the clients on other machines, to stop them at a
+   * power cut's flag. A write that waits for a replica is as safe after the flag as before it.
+   */
+  public static boolean relaysRemoteClients(TrialSettings settings) {
+    List<Action> actions = settings.fault().steps().stream().map(FaultStep::action).toList();
+    return actions.contains(Action.POWER_CUT)
+        && !settings.conditions().usesNamespaces()
+        && (settings.replication().mode() == ReplicationMode.ASYNC
+            || settings.replication().fallbackTimeout() != null
+            || actions.contains(Action.CHANGE_SETTING));
   }
 
   /** Throws a {@link UsageException} unless the programs that launch child processes work. */
@@ -76,6 +99,16 @@ public final class MachineRequirements {
 
   /** With {@code relaysClients}, every client connection passes through the agent. */
   public static void checkOpenFileLimit(TrialSettings settings, boolean relaysClients) {
+    findOpenFileRefusal(settings, relaysClients, MachineInfo.readOpenFileLimit())
+        .ifPresent(
+            refusal -> {
+              throw new UsageException(refusal);
+            });
+  }
+
+  /** Returns the message of {@link #checkOpenFileLimit} on an agent with {@code limit}. */
+  public static Optional<String> findOpenFileRefusal(
+      TrialSettings settings, boolean relaysClients, long limit) {
     LoadSettings load = settings.load();
     long connectionCount = countClientConnections(load);
     long nodeCount = connectionCount + NODE_DESCRIPTOR_COUNT;
@@ -85,18 +118,18 @@ public final class MachineRequirements {
             + (long) DESCRIPTORS_PER_PROCESS * processCount
             + (relaysClients ? DESCRIPTORS_PER_RELAYED_CONNECTION * connectionCount : 0);
     long requiredCount = Math.max(nodeCount, agentCount);
-    long limit = MachineInfo.readOpenFileLimit();
-    if (limit < requiredCount) {
-      throw new UsageException(
-          "the open file limit is "
-              + limit
-              + "; expected at least "
-              + requiredCount
-              + (nodeCount >= agentCount || relaysClients
-                  ? " for load.clients="
-                      + load.clients()
-                      + ". Raise ulimit -n or load.clients_per_connection"
-                  : " for " + processCount + " processes. Raise ulimit -n"));
+    if (limit >= requiredCount) {
+      return Optional.empty();
     }
+    return Optional.of(
+        "the open file limit is "
+            + limit
+            + "; expected at least "
+            + requiredCount
+            + (nodeCount >= agentCount || relaysClients
+                ? " for load.clients="
+                    + load.clients()
+                    + ". Raise ulimit -n or load.clients_per_connection"
+                : " for " + processCount + " processes. Raise ulimit -n"));
   }
 }

@@ -31,7 +31,9 @@ public final class DryRun {
     }
     try (Fleet fleet = options.openFleet()) {
       Preflight.checkDiskFaults(trials, fleet);
-      return fleet.listAvailableMachines();
+      List<MachineLoad> machines = fleet.listAvailableMachines();
+      Preflight.checkOpenFileLimits(trials, machines);
+      return machines;
     }
   }
 

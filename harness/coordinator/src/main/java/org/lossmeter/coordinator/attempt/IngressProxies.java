@@ -5,9 +5,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.lossmeter.agent.MachineRequirements;
 import org.lossmeter.settings.Action;
 import org.lossmeter.settings.ProxyPlan;
-import org.lossmeter.settings.ReplicationMode;
 import org.lossmeter.settings.Role;
 import org.lossmeter.settings.Signal;
 import org.lossmeter.settings.TrialSettings;
@@ -30,7 +30,7 @@ final class IngressProxies {
   /** Returns those of the machine that runs the processes with {@code localNames}. */
   static List<Ingress> listProxies(TrialSettings settings, Set<String> localNames) {
     boolean hasPowerCut = hasAction(settings, Action.POWER_CUT);
-    boolean relaysClients = hasPowerCut && mayAcknowledgeAlone(settings);
+    boolean relaysClients = MachineRequirements.relaysRemoteClients(settings);
     boolean discardsDelayedBytes =
         hasPowerCut ? mayDelayBytes(settings) : hasKill(settings) && hasDelayStep(settings);
     if (settings.conditions().usesNamespaces() || !(relaysClients || discardsDelayedBytes)) {
@@ -58,13 +58,6 @@ final class IngressProxies {
               link -> proxies.add(new Ingress(ProxyPlan.formatIngressName(process.name()), link)));
     }
     return new ArrayList<>(proxies);
-  }
-
-  /** A write that waits for a replica is as safe after the flag as before it. */
-  private static boolean mayAcknowledgeAlone(TrialSettings settings) {
-    return settings.replication().mode() == ReplicationMode.ASYNC
-        || settings.replication().fallbackTimeout() != null
-        || hasAction(settings, Action.CHANGE_SETTING);
   }
 
   /**

@@ -19,6 +19,7 @@ import org.lossmeter.coordinator.placement.ResourceModel;
 import org.lossmeter.coordinator.placement.TrialDemand;
 import org.lossmeter.settings.FaultStep;
 import org.lossmeter.settings.LocalConfiguration;
+import org.lossmeter.settings.Role;
 import org.lossmeter.settings.TrialSettings;
 
 /** The checks that refuse a run, with a {@link UsageException}, before any trial starts. */
@@ -95,6 +96,55 @@ public final class Preflight {
     }
   }
 
+  /**
+   * Checks that enough agents have the open file limit that each trial needs. If others have it, an
+   * attempt that an agent refuses is repeated there.
+   */
+  public static void checkOpenFileLimits(
+      Collection<TrialSettings> trials, List<MachineLoad> machines) {
+    for (TrialSettings settings : trials) {
+      if (listOpenFileRefusals(
+              settings, MachineRequirements.relaysRemoteClients(settings), machines)
+          .isEmpty()) {
+        continue;
+      }
+      Placement placement =
+          Placer.requirePlacement(ResourceModel.estimateDemand(settings), machines);
+      requireOpenFileLimit(
+          settings, /* relaysClients= */ false, placement.processesByAgent().size(), machines);
+      if (MachineRequirements.relaysRemoteClients(settings)) {
+        List<Endpoint> workerAgents = placement.listAgents(role -> role == Role.WORKER);
+        long relayCount =
+            placement.listAgents(role -> role == Role.DATABASE).stream()
+                .filter(agent -> !workerAgents.stream().allMatch(agent::equals))
+                .count();
+        requireOpenFileLimit(settings, /* relaysClients= */ true, relayCount, machines);
+      }
+    }
+  }
+
+  private static void requireOpenFileLimit(
+      TrialSettings settings, boolean relaysClients, long agentCount, List<MachineLoad> machines) {
+    List<String> refusals = listOpenFileRefusals(settings, relaysClients, machines);
+    if (machines.size() - refusals.size() < agentCount) {
+      throw new UsageException(refusals.get(0));
+    }
+  }
+
+  private static List<String> listOpenFileRefusals(
+      TrialSettings settings, boolean relaysClients, List<MachineLoad> machines) {
+    return machines.stream()
+        .flatMap(
+            machine ->
+                MachineRequirements.findOpenFileRefusal(
+                    settings,
+                    relaysClients,
+                    MachineRequirements.computeOpenFileLimit(machine.descriptorLimit()))
+                    .map(refusal -> "on agent " + machine.agent() + ", " + refusal)
+                    .stream())
+        .toList();
+  }
+
   public static void warnOfUnreadFiles(Collection<TrialSettings> trials, Consumer<String> log) {
     trials.stream()
         .flatMap(settings -> settings.database().listUnreadFiles().stream())
@@ -108,6 +158,7 @@ public final class Preflight {
   /** Checks that each trial fits, and warns of unread files and of machines that are too small. */
   public static void checkMachines(
       Collection<TrialSettings> trials, List<MachineLoad> machines, Consumer<String> log) {
+    checkOpenFileLimits(trials, machines);
     warnOfUnreadFiles(trials, log);
     List<TrialDemand> demands =
         trials.stream().map(ResourceModel::estimateDemand).distinct().toList();

@@ -47,7 +47,7 @@ final class TrafficModel {
         load.workers(),
         settings.database().cluster() == null ? settings.countProcesses(Role.DATABASE) : 0,
         settings.ledger().nodes(),
-        connectionCount);
+        MachineRequirements.relaysRemoteClients(settings) ? connectionCount : 0);
   }
 
   /** A message that exceeds one segment takes several packets. */

@@ -11,7 +11,7 @@ import org.lossmeter.settings.Role;
  * @param replication between the primary and one replica
  * @param ledger between one worker and one ledger node
  * @param databaseCount 0 for an attached cluster, whose nodes run on no agent's machine
- * @param connectionCount the clients' connections to the primary
+ * @param connectionCount the clients' connections to the primary; 0 if no agent relays them
  */
 public record TrialTraffic(
     Traffic clients,
