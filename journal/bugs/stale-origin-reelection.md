@@ -12,7 +12,7 @@ when an ack ends a gap of 250 ms. If that shows the same process in another term
 
 **Rerun.** The same trial is inconclusive, with `unread_primary`.
 
-**Cost.** Without the built-in manager, one login per worker and gap. Below four writes a second per worker, that is one for each write.
+**Cost.** Without the built-in manager, one login per worker and gap. Below four writes a second per worker, that was one for each write, so recurring checks [now share a connection](term-checks-exhaust-login-quota.md).
 
 **Still open.** While no poll reaches the node, its re-election takes under 250 ms, or it dies before a new connection has an ack. Only a query with each write would show both, and that slows every load.
 

@@ -1,6 +1,7 @@
 package org.lossmeter.adapter;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A pipelined connection to one node. Confined to its event loop. */
 public interface WriteConnection {
@@ -65,6 +66,15 @@ public interface WriteConnection {
    */
   default String getOriginTerm() {
     return "";
+  }
+
+  /**
+   * Reads the {@link #getOriginTerm} that a new connection to the same process would have now. The
+   * connection must have sent no write, and have no other query running. The result completes on
+   * the event loop. After a failure, which is the default, the caller opens a new connection.
+   */
+  default CompletableFuture<String> queryOriginTerm() {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("queryOriginTerm"));
   }
 
   /**

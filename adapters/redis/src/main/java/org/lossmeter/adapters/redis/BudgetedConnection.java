@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.redis;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.lossmeter.adapter.WriteConnection;
 
 /** A load connection that accepts no write while {@code budget} is exhausted. */
@@ -50,6 +51,11 @@ record BudgetedConnection(WriteConnection connection, MemoryBudget budget)
   @Override
   public String getOriginTerm() {
     return connection.getOriginTerm();
+  }
+
+  @Override
+  public CompletableFuture<String> queryOriginTerm() {
+    return connection.queryOriginTerm();
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
 import org.lossmeter.adapter.ClusterAdmin;
 import org.lossmeter.adapter.ClusterObserver;
@@ -69,6 +70,38 @@ class RedisReplicationTest {
     cluster.startCluster(directory, type, "replication.mode=async");
 
     assertThat(OriginCheck.checkReelection(cluster.getContext(), cluster.getAdmin())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis", "valkey"})
+  void shouldReportTheNewTermToAConnectionThatSurvivesAnotherToolsReelection(String type)
+      throws Exception {
+    cluster.startCluster(directory, type, "replication.mode=async");
+    AdapterContext context =
+        cluster.createAttachedContext(
+            new DatabaseLogin("default", cluster.getContext().plan().token()),
+            "replication.mode=async");
+    RedisConnector connector = new RedisConnector(cluster.getContext());
+    Endpoint source = context.plan().getProcess(NODE_2).address();
+    try (ClusterObserver observer = Adapters.find(type).createClusterObserver(context)) {
+      observer.initializeCluster();
+
+      boolean stale =
+          OriginCheck.checkReelection(
+              context,
+              observer,
+              NODE_1,
+              () ->
+                  connector.runQuery(
+                      NODE_1,
+                      TIMEOUT,
+                      jedis -> {
+                        jedis.replicaof(source.host(), source.port());
+                        return jedis.replicaofNoOne();
+                      }));
+
+      assertThat(stale).isTrue();
+    }
   }
 
   @ParameterizedTest

@@ -20,8 +20,15 @@ final class RespHandshake {
     missingStatusCount = dialect.setupCommands().size();
   }
 
+  /** Parses only the reply to {@link #writeInfoRequest}. */
+  RespHandshake() {}
+
   static void writeRequests(RespDialect dialect, SendBuffer output) {
     dialect.setupCommands().forEach(command -> output.writeBytes(Resp.encodeRequest(command)));
+    writeInfoRequest(output);
+  }
+
+  static void writeInfoRequest(SendBuffer output) {
     output.writeBytes(Resp.encodeRequest(List.of("INFO")));
   }
 

@@ -68,6 +68,7 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   private final ArrayDeque<Outcome> unconfirmedOutcomes = new ArrayDeque<>();
 
   private @Nullable RespHandshake handshake;
+  private @Nullable TermQuery termQuery;
   private @Nullable String answeringNode;
   private String processIdentity = "";
   private String originTerm = "";
@@ -78,6 +79,8 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   private boolean demoted;
   private boolean desynchronized;
   private boolean closed;
+
+  private record TermQuery(RespHandshake parser, CompletableFuture<String> result) {}
 
   private RespWriteConnection(
       RespDialect dialect, @Nullable NodeResolver resolver, WriteListener listener) {
@@ -171,6 +174,18 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   }
 
   @Override
+  public CompletableFuture<String> queryOriginTerm() {
+    if (closed) {
+      return CompletableFuture.failedFuture(new EOFException("the connection is closed"));
+    }
+    TermQuery query = new TermQuery(new RespHandshake(), new CompletableFuture<>());
+    termQuery = query;
+    RespHandshake.writeInfoRequest(output);
+    sendBuffer(output);
+    return query.result();
+  }
+
+  @Override
   public Optional<String> findAnsweringNode() {
     return Optional.ofNullable(answeringNode);
   }
@@ -230,6 +245,9 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
   @Override
   public void channelInactive(ChannelHandlerContext inactiveContext) {
     close();
+    if (termQuery != null) {
+      termQuery.result().completeExceptionally(new EOFException("connection closed during INFO"));
+    }
     if (handshake == null) {
       reportDiscardedReplies();
       listener.onClosed();
@@ -262,6 +280,10 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
       }
       return;
     }
+    if (termQuery != null) {
+      acceptTermLine(termQuery);
+      return;
+    }
     if (groupSize > 0 && unconfirmedOutcomes.size() == groupSize && acceptPrimaryCount()) {
       return;
     }
@@ -285,6 +307,16 @@ public final class RespWriteConnection extends DirectHandler implements WriteCon
         reportOutcome(outcome == Outcome.ACKNOWLEDGED && !confirmed ? Outcome.UNANSWERED : outcome);
       }
       flush();
+    }
+  }
+
+  private void acceptTermLine(TermQuery query) throws IOException {
+    if (query.parser().acceptLine(line.toString())) {
+      if (!query.parser().getProcessIdentity().equals(processIdentity)) {
+        throw new IOException("INFO has another run_id; expected " + processIdentity);
+      }
+      termQuery = null;
+      query.result().complete(query.parser().getOriginTerm());
     }
   }
 

@@ -1,6 +1,7 @@
 package org.lossmeter.adapters.sql;
 
 import io.netty.channel.EventLoop;
+import java.io.EOFException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -58,6 +59,9 @@ final class SqlWriteConnection implements WriteConnection {
   /** Null while the connection's thread sends the commits. Guarded by {@code this}. */
   private @Nullable DirectCommits directCommits;
 
+  /** The result of the running {@link #queryOriginTerm}. Guarded by {@code this}. */
+  private @Nullable CompletableFuture<String> termQuery;
+
   /** Whether the latest ack was a duplicate key. Confined to the connection's thread. */
   private boolean duplicateKey;
 
@@ -112,6 +116,16 @@ final class SqlWriteConnection implements WriteConnection {
   @Override
   public String getOriginTerm() {
     return firstOrigin.term();
+  }
+
+  @Override
+  public synchronized CompletableFuture<String> queryOriginTerm() {
+    if (ending) {
+      return CompletableFuture.failedFuture(new EOFException("the connection is closed"));
+    }
+    termQuery = new CompletableFuture<>();
+    notifyAll();
+    return termQuery;
   }
 
   @Override
@@ -216,6 +230,7 @@ final class SqlWriteConnection implements WriteConnection {
       socket.endHandshake();
       loop.execute(() -> connected.complete(this));
 
+      answerTermQueries(session, settings);
       WireFormat format =
           workload.usesTransactions() || NodeResolver.isNeeded(settings)
               ? null
@@ -238,11 +253,39 @@ final class SqlWriteConnection implements WriteConnection {
       close();
       executeUnlessShutDown(
           () -> {
+            takeTermQuery()
+                .ifPresent(
+                    query -> query.completeExceptionally(new EOFException("the session ended")));
             if (!connected.isCompletedExceptionally()) {
               listener.onClosed();
             }
           });
     }
+  }
+
+  /** Returns at the first write, or once sending has stopped. */
+  private void answerTermQueries(SqlSession session, TrialSettings settings)
+      throws SQLException, IOException, InterruptedException {
+    while (awaitTermQuery()) {
+      AckOrigin origin = NodeTracker.queryOrigin(firstOrigin.node(), session, dialect, settings);
+      if (!origin.processIdentity().equals(firstOrigin.processIdentity())) {
+        throw new IOException("the session moved to " + origin + "; expected " + firstOrigin);
+      }
+      takeTermQuery().ifPresent(query -> loop.execute(() -> query.complete(origin.term())));
+    }
+  }
+
+  private synchronized boolean awaitTermQuery() throws InterruptedException {
+    while (!ending && queue.isEmpty() && termQuery == null) {
+      wait();
+    }
+    return !ending && termQuery != null;
+  }
+
+  private synchronized Optional<CompletableFuture<String>> takeTermQuery() {
+    Optional<CompletableFuture<String>> query = Optional.ofNullable(termQuery);
+    termQuery = null;
+    return query;
   }
 
   private Connection openConnection(LimitRefusalTracker refusals) throws SQLException, IOException {

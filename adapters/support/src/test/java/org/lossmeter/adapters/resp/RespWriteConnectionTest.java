@@ -120,6 +120,21 @@ class RespWriteConnectionTest {
     assertThat(listener.getCalls()).isEmpty();
   }
 
+  @Test
+  void shouldQueryTheCurrentTermUntilTheNodeIsDemoted() {
+    WriteConnection connection = openConnection(RespDialect.withoutConfirmation(SETUP));
+
+    CompletableFuture<String> reelected = connection.queryOriginTerm();
+    receiveText("$21\r\nrole:master\r\nterm:2\r\n\r\n");
+    CompletableFuture<String> demoted = connection.queryOriginTerm();
+    receiveText("$20\r\nrole:slave\r\nterm:2\r\n\r\n");
+    channel.runPendingTasks();
+
+    assertThat(reelected).isCompletedWithValue("2");
+    assertThat(demoted).isCompletedExceptionally();
+    assertThat(connection.queryOriginTerm()).isCompletedExceptionally();
+  }
+
   private CompletableFuture<WriteConnection> startConnection(RespDialect dialect) {
     return RespWriteConnection.connect(
         (handler, delivery) -> {

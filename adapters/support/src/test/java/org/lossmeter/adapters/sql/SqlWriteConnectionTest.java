@@ -2,6 +2,7 @@ package org.lossmeter.adapters.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.bootstrap.Bootstrap;
@@ -63,6 +64,7 @@ class SqlWriteConnectionTest {
   volatile boolean inTransaction;
   private volatile String servingNode = NODE;
   private volatile String servingProcess = "first";
+  private volatile String servingTerm = "";
   private volatile boolean transparentRoute;
   private TrialSettings settings = SETTINGS;
 
@@ -211,6 +213,20 @@ class SqlWriteConnectionTest {
     assertCalls("ACKNOWLEDGED", "closed");
   }
 
+  @Test
+  void queriesTheCurrentTermUntilThePoolerChangesTheProcess() throws Exception {
+    openConnection(this::createDialedSocket);
+
+    for (String term : List.of("2", "3")) {
+      servingTerm = term;
+      assertThat(connection.queryOriginTerm().get()).isEqualTo(term);
+    }
+    servingProcess = "second";
+
+    assertThatThrownBy(() -> connection.queryOriginTerm().get())
+        .hasCauseInstanceOf(IOException.class);
+  }
+
   private void startHeldInsert() throws Exception {
     settings =
         SettingsLoader.load(
@@ -242,7 +258,7 @@ class SqlWriteConnectionTest {
     assertThat(listener.getCalls().stream().skip(earlierCallCount)).containsExactly(expectedCalls);
   }
 
-  void startInsert(Supplier<DriverSocket> socketFactory) throws Exception {
+  private void openConnection(Supplier<DriverSocket> socketFactory) throws Exception {
     serverSocket = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
     connection =
         new SqlWriteConnection(
@@ -267,6 +283,10 @@ class SqlWriteConnectionTest {
         .start();
     connected.get();
     server = serverSocket.accept();
+  }
+
+  void startInsert(Supplier<DriverSocket> socketFactory) throws Exception {
+    openConnection(socketFactory);
     if (!NodeResolver.isNeeded(settings)) {
       prepareConnection();
     }
@@ -343,7 +363,7 @@ class SqlWriteConnectionTest {
             Map.entry("prepareLoadSession", () -> false),
             Map.entry("queryServerIdentity", () -> queryIdentity(servingNode)),
             Map.entry("queryProcessIdentity", () -> queryIdentity(servingProcess)),
-            Map.entry("queryOriginTerm", () -> ""),
+            Map.entry("queryOriginTerm", () -> servingTerm),
             Map.entry("createCanceller", () -> canceller),
             Map.entry("isRejection", () -> false),
             Map.entry("isServerError", () -> false),

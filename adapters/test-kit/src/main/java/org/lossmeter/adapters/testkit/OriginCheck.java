@@ -6,6 +6,8 @@ import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.lossmeter.adapter.AdapterContext;
 import org.lossmeter.adapter.Adapters;
@@ -51,12 +53,17 @@ public final class OriginCheck {
     OriginCheck check = new OriginCheck(context, observer, node);
     try {
       Session before = check.openSession();
+      WriteConnection unused = check.openConnection(new RecordingListener());
       reelection.call();
       Session after = check.openSession();
       if (after.origin().equals(before.origin())) {
         throw new AssertionError("the re-election did not change " + before.origin());
       }
-      return check.isWriteAcknowledged(before);
+      boolean stale = check.isWriteAcknowledged(before);
+      if (stale) {
+        check.checkTermQuery(unused, after.origin().term());
+      }
+      return stale;
     } finally {
       check.client.close();
       EventLoops.shutDownGroup(check.group);
@@ -78,10 +85,32 @@ public final class OriginCheck {
         });
   }
 
+  private void checkTermQuery(WriteConnection connection, String expectedTerm) throws Exception {
+    String term;
+    try {
+      term =
+          group
+              .submit(connection::queryOriginTerm)
+              .get()
+              .get(REPLY_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnsupportedOperationException) {
+        return;
+      }
+      throw e;
+    }
+    if (!term.equals(expectedTerm)) {
+      throw new AssertionError("queryOriginTerm returned " + term + "; expected " + expectedTerm);
+    }
+  }
+
+  private WriteConnection openConnection(RecordingListener listener) throws Exception {
+    return group.submit(() -> client.connect(node, group.next(), listener)).get().get();
+  }
+
   private Session openSession() throws Exception {
     RecordingListener listener = new RecordingListener();
-    WriteConnection connection =
-        group.submit(() -> client.connect(node, group.next(), listener)).get().get();
+    WriteConnection connection = openConnection(listener);
     AckOrigin origin =
         new AckOrigin(node, connection.getProcessIdentity(), connection.getOriginTerm());
     NodeStatus status = observer.getStatus(node);

@@ -24,7 +24,7 @@ public final class AckObserver {
   /** The threshold returns to {@link #MIN_GAP_MICROS} after this long without such a gap. */
   private static final long STEADY_MICROS = 1_000_000;
 
-  /** The shortest gap in the acks that {@link #pollLongGap} reports. */
+  /** The shortest gap in the acks that {@link #getLongGapCount} counts. */
   private static final long LONG_GAP_MICROS = 250_000;
 
   private static final int SIGNIFICANT_DIGITS = 2;
@@ -57,14 +57,14 @@ public final class AckObserver {
   private long windowStartMicros;
   private long windowCommitCount;
   private boolean duplicateKey;
-  private boolean longGapEnded;
+  private long longGapCount;
 
   public AckObserver(Listener listener) {
     this.listener = listener;
   }
 
   public void recordAck(String node, long sentMicros, long nowMicros, boolean afterCancel) {
-    longGapEnded |= lastAckMicros > 0 && nowMicros - lastAckMicros >= LONG_GAP_MICROS;
+    longGapCount += lastAckMicros > 0 && nowMicros - lastAckMicros >= LONG_GAP_MICROS ? 1 : 0;
     resetThresholdIfSteady(nowMicros);
     stopIdleRuns(nowMicros);
     Run run = findOrStartRun(node, nowMicros);
@@ -87,11 +87,9 @@ public final class AckObserver {
     lastAckMicros = nowMicros;
   }
 
-  /** Returns whether an ack has ended a long gap since the previous call. */
-  boolean pollLongGap() {
-    boolean ended = longGapEnded;
-    longGapEnded = false;
-    return ended;
+  /** Returns the number of long gaps that an ack has ended. */
+  long getLongGapCount() {
+    return longGapCount;
   }
 
   void recordCommit() {

@@ -37,6 +37,10 @@ final class ClientConnection implements WriteListener {
   private @Nullable RetryQueue retries;
   private int newestClientIndex;
   private AckOrigin origin;
+
+  /** The {@link AckObserver#getLongGapCount} before the latest request for this origin's term. */
+  private long checkedGapCount;
+
   private boolean cancelling;
   private long cancelDeadlineMicros;
   private boolean draining;
@@ -50,6 +54,7 @@ final class ClientConnection implements WriteListener {
     this.origin = new AckOrigin(node, "", "");
     this.recorder = recorder;
     this.acks = acks;
+    this.checkedGapCount = acks.getLongGapCount();
     this.clockMicros = clockMicros;
   }
 
@@ -188,11 +193,22 @@ final class ClientConnection implements WriteListener {
         && inFlight.peekLong() >> CLIENT_INDEX_BITS < clock.getOldestAllowedMicros();
   }
 
-  /** Returns whether the process behind both connections has changed its term in between. */
-  boolean hasOtherTermThan(WriteConnection newer) {
-    return origin.processIdentity().equals(newer.getProcessIdentity())
+  /** Returns whether one of the first {@code gapCount} long gaps may hide a re-election. */
+  boolean needsTermCheck(long gapCount) {
+    return checkedGapCount < gapCount
+        && isOpen()
         && !origin.processIdentity().isEmpty()
-        && !origin.term().equals(newer.getOriginTerm());
+        && !origin.term().isEmpty();
+  }
+
+  /** Drains the connection if its process was in another term after {@code gapCount} long gaps. */
+  void checkTerm(AckOrigin current, long gapCount) {
+    if (needsTermCheck(gapCount) && origin.node().equals(current.node())) {
+      checkedGapCount = gapCount;
+      draining |=
+          origin.processIdentity().equals(current.processIdentity())
+              && !origin.term().equals(current.term());
+    }
   }
 
   void startDraining() {

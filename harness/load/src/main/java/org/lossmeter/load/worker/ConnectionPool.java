@@ -17,6 +17,8 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lossmeter.adapter.ConnectionLimitException;
 import org.lossmeter.adapter.ConnectionThrottleException;
@@ -25,6 +27,7 @@ import org.lossmeter.adapter.WriteClient;
 import org.lossmeter.adapter.WriteConnection;
 import org.lossmeter.adapter.WriteListener;
 import org.lossmeter.load.sample.LoadState;
+import org.lossmeter.recording.history.AckOrigin;
 import org.lossmeter.recording.history.LoadSample;
 
 /**
@@ -64,6 +67,7 @@ final class ConnectionPool {
   private final @Nullable Destination[] destinations;
 
   private final Map<String, Long> openedCountByNode = new HashMap<>();
+  private final Map<String, TermChecker> termCheckers = new HashMap<>();
   private final Set<String> probedNodes = new HashSet<>();
   private final Set<String> refusedNodes = new HashSet<>();
   private long maintenanceMicros;
@@ -193,29 +197,43 @@ final class ConnectionPool {
   /**
    * Replaces the connections that have outlived a re-election of their node, whose acks would
    * otherwise keep the earlier term. A failure to connect withholds no write, so it is not counted.
+   *
+   * @param gapCount the current {@link AckObserver#getLongGapCount}
    */
-  void replaceStaleConnections() {
-    Arrays.stream(destinations)
-        .filter(destination -> destination != null && !draining)
-        .map(Destination::route)
-        .distinct()
-        .forEach(
-            route ->
-                connectWithTimeout(route, connectionFactory.apply(route), PROBE_TIMEOUT)
-                    .thenAccept(probe -> drainStaleConnections(route, probe)));
-  }
-
-  private void drainStaleConnections(String route, WriteConnection probe) {
-    Destination probed = new Destination(route, probe.findAnsweringNode().orElse(route));
-    for (int index = 0; index < connections.length; index++) {
-      ClientConnection connection = connections[index];
-      if (connection != null
-          && probed.equals(destinations[index])
-          && connection.hasOtherTermThan(probe)) {
-        connection.startDraining();
+  void replaceStaleConnections(long nowMicros, long gapCount) {
+    boolean hasMissingConnection = Arrays.asList(destinations).contains(null);
+    for (String route : nodes) {
+      TermChecker checker = termCheckers.computeIfAbsent(route, this::createTermChecker);
+      checker.closeIdleConnection(nowMicros, hasMissingConnection);
+      if (!draining && checker.isReady(nowMicros) && needsTermCheck(route, gapCount)) {
+        checker.startCheck(nowMicros, current -> checkTerms(route, current, gapCount));
       }
     }
-    probe.close();
+  }
+
+  private TermChecker createTermChecker(String route) {
+    return new TermChecker(
+        route, loop, timeout -> connectWithTimeout(route, connectionFactory.apply(route), timeout));
+  }
+
+  private boolean needsTermCheck(String route, long gapCount) {
+    return streamConnections(route).anyMatch(connection -> connection.needsTermCheck(gapCount));
+  }
+
+  /** Returns false if a connection remains unchecked, because {@code route} led to another node. */
+  private boolean checkTerms(String route, AckOrigin current, long gapCount) {
+    streamConnections(route).forEach(connection -> connection.checkTerm(current, gapCount));
+    return !needsTermCheck(route, gapCount);
+  }
+
+  private Stream<ClientConnection> streamConnections(String route) {
+    return IntStream.range(0, connections.length)
+        .filter(
+            index -> {
+              Destination destination = destinations[index];
+              return destination != null && destination.route().equals(route);
+            })
+        .mapToObj(index -> Objects.requireNonNull(connections[index]));
   }
 
   /** A demotion acknowledges the waiting commits at one instant, which some client must observe. */
@@ -234,6 +252,7 @@ final class ConnectionPool {
   void startDraining(long nowMicros) {
     retryQueues.forEach(queue -> queue.stopRetrying(nowMicros));
     draining = true;
+    termCheckers.values().forEach(TermChecker::close);
     Arrays.stream(connections).filter(Objects::nonNull).forEach(ClientConnection::startDraining);
   }
 

@@ -350,8 +350,8 @@ public final class Worker implements WorkerApi, LedgerWriter.Listener {
     sampler.handleTick(TimeUnit.MICROSECONDS.toMillis(nowMicros));
     if (nowMicros - lastMaintenanceMicros >= MAINTENANCE_INTERVAL_MICROS) {
       pool.maintainConnections(nowMicros, timeoutClock);
-      if (acks.pollLongGap() && connectionsOutliveDemotion) {
-        pool.replaceStaleConnections();
+      if (connectionsOutliveDemotion) {
+        pool.replaceStaleConnections(nowMicros, acks.getLongGapCount());
       }
       acks.stopIdleRuns(nowMicros);
       lastMaintenanceMicros = nowMicros;

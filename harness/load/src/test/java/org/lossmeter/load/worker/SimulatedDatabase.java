@@ -32,6 +32,8 @@ final class SimulatedDatabase implements WriteClient {
   final List<Connection> connections = new CopyOnWriteArrayList<>();
   final Set<String> silentNodes = new HashSet<>();
   boolean refusing;
+  int loginCount;
+  boolean failsTermQueries;
   boolean throttlingReconnects;
   int throttledCount;
 
@@ -137,6 +139,13 @@ final class SimulatedDatabase implements WriteClient {
     }
 
     @Override
+    public CompletableFuture<String> queryOriginTerm() {
+      return closing || failsTermQueries
+          ? CompletableFuture.failedFuture(new IOException("the connection is closed"))
+          : CompletableFuture.completedFuture(originTerm);
+    }
+
+    @Override
     public boolean requiresSequentialReconnect() {
       return sequentialReconnect;
     }
@@ -187,6 +196,7 @@ final class SimulatedDatabase implements WriteClient {
   @Override
   public CompletableFuture<WriteConnection> connect(
       String node, EventLoop loop, WriteListener listener) {
+    loginCount++;
     if (silentNodes.contains(node)) {
       return new CompletableFuture<>();
     }

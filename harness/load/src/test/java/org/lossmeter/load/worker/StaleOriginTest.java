@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,57 @@ class StaleOriginTest {
   }
 
   @Test
+  void refusedCheckIsRetriedWithABackoff() {
+    int initialLoginCount = database.loginCount;
+    database.originTerm = "2";
+    database.refusing = true;
+    delayAcks(300);
+    runTicks(3_000);
+    assertThat(database.loginCount - initialLoginCount).isLessThan(10);
+
+    database.refusing = false;
+    runTicks(1_500);
+
+    assertThat(listTerms()).hasSize(10).containsOnly("2");
+  }
+
+  @Test
+  void checkThatReachesAnotherNodeIsRetried() {
+    database.originTerm = "2";
+    database.proxiedNode = Optional.of("database-2");
+    delayAcks(300);
+    database.proxiedNode = Optional.empty();
+    runTicks(1_500);
+
+    assertThat(listTerms()).hasSize(10).containsOnly("2");
+  }
+
+  @Test
+  void recurringChecksShareAConnectionAndDetectAReelection() {
+    int initialLoginCount = database.loginCount;
+    for (int index = 0; index < 10; index++) {
+      delayAcks(300);
+    }
+    assertThat(database.loginCount - initialLoginCount).isEqualTo(2);
+
+    database.originTerm = "2";
+    delayAcks(300);
+
+    assertThat(listTerms()).hasSize(10).containsOnly("2");
+  }
+
+  @Test
+  void failedTermQueryFallsBackToANewConnection() {
+    delayAcks(300);
+    delayAcks(300);
+    database.failsTermQueries = true;
+    database.originTerm = "2";
+    delayAcks(300);
+
+    assertThat(listTerms()).hasSize(10).containsOnly("2");
+  }
+
+  @Test
   void reelectionDuringAShortGapReplacesEveryConnection() {
     database.originTerm = "2";
     delayAcks(200);
@@ -66,8 +118,12 @@ class StaleOriginTest {
         () -> assertThat(listTerms()).containsOnly("2"));
   }
 
+  /** Omits a connection that only checks the term. */
   private List<String> listTerms() {
-    return database.connections.stream().map(SimulatedDatabase.Connection::getOriginTerm).toList();
+    return database.connections.stream()
+        .filter(connection -> connection.flushCount > 0)
+        .map(SimulatedDatabase.Connection::getOriginTerm)
+        .toList();
   }
 
   private void delayAcks(int delayMillis) {
