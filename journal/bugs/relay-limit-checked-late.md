@@ -12,4 +12,6 @@ The limit that a database node needs for its clients was checked equally late.
 **Remaining.** If enough agents have it, placement may still choose one that does not. That attempt is invalid, and is repeated.
 Refusing every such inventory was rejected, because it can complete a campaign.
 
+**Rerun.** The dry run and the campaign both exit with 2, and name the agent.
+
 **Test.** `OpenFileLimitTest.refusesATrialThatEveryAgentWouldRefuse` failed without the fix.

@@ -8,4 +8,6 @@
 
 **Fix.** The reservation and the proxies use one condition, `MachineRequirements.relaysRemoteClients`. It costs nothing.
 
+**Rerun.** The same dry run plans 16 trials at once.
+
 **Test.** `OpenFileLimitTest.onlyATrialThatRelaysClientsReservesTheirDescriptors` failed without the fix.

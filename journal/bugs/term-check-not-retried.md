@@ -14,4 +14,6 @@ A login's timeout doubles from 2 s to 10 s. Connections without a term, such as 
 
 **Still open.** If no login succeeds before the node dies, no new connection has an ack, which is the known issue `stale-origin-reelection`.
 
+**Rerun.** The same trial is inconclusive, with `unread_primary`.
+
 **Tests.** `StaleOriginTest.refusedCheckIsRetriedWithABackoff` and `checkThatReachesAnotherNodeIsRetried` failed without the fix.

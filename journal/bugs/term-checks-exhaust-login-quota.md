@@ -13,4 +13,6 @@ Two options were rejected. Fewer checks would leave a re-election undetected for
 
 **Cost.** One more open connection per worker while gaps recur.
 
+**Rerun.** The same trial is `zero_loss`, and every node still accepts the account.
+
 **Tests.** `StaleOriginTest.recurringChecksShareAConnectionAndDetectAReelection` failed without the fix. `OriginCheck` runs the query across a re-election of real Redis, Valkey, MySQL and MariaDB servers.
