@@ -21,4 +21,6 @@ Extending the deadline by each outage lost as an option: a failover tool may hav
 **What remains.** A tool that hangs is still excused by up to two outages of its own cluster's machines, for three deadlines plus the outages. A lost machine ends the attempt without the deadlines that had not expired.
 A replacement controller starts with a new limit.
 
+**Checked.** On real processes, in one run each: both scripts end with an unresolved round, and the three scripts of the earlier fix still end with "yes".
+
 **Tests.** In `SilentMachineTest`: `outageOfAWorkersMachineRestartsNoDeadline`, `onlyPathsWithinTheSystemUnderTestAreProbed`, `recurringOutagesRestartADeadlineOnlyTwice` and `recurringDiskStallsHideNoFailedRestore`. All six cases failed before the fix.
