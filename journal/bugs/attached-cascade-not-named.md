@@ -8,6 +8,7 @@
 
 **Fix.** If all replicas are connected, one follows another, and the primary has too few, set-up refuses the cluster at once and names the upstream replica. A MySQL or MariaDB
 cascade that passes the count, such as an async one, is not refused. Running the others was rejected, because `replication.*` counts direct replicas.
+The semi-sync check [no longer depends on the count](cascade-hidden-by-session-count.md).
 
 **Cost.** A few queries per node during set-up.
 

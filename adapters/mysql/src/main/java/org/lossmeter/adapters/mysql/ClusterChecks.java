@@ -218,12 +218,14 @@ final class ClusterChecks implements AutoCloseable {
           "the running servers do not replicate as the trial was planned: "
               + describeVariables(rules));
     }
+    if (isAttached() && rules.countAwaitedReplicas(primary) > 0) {
+      for (String replica : rules.listConfirmingReplicas(primary)) {
+        checkCascade(replica, primary);
+      }
+    }
     SemiSyncStatus status = pool.runQuery(primary, STATUS_TIMEOUT, SemiSyncStatus::queryStatus);
     if (rules.countAwaitedReplicas(primary) > 0
         && status.replicaCount() < rules.countConfirmingReplicas(primary)) {
-      if (isAttached()) {
-        checkCascade(primary);
-      }
       throw new IOException(
           "expected %s semi-sync replicas of %s: %s"
               .formatted(rules.countConfirmingReplicas(primary), primary, status));
@@ -231,21 +233,29 @@ final class ClusterChecks implements AutoCloseable {
     return rules;
   }
 
-  /** Throws if a replica's source is another replica. */
-  private void checkCascade(String primary) throws IOException {
-    List<String> replicas = listNodes().stream().filter(node -> !node.equals(primary)).toList();
+  /**
+   * Throws if {@code replica} follows another replica instead of {@code primary}. The primary's
+   * count of semi-sync sessions cannot rule that out, because it includes the session of a replica
+   * that has left, and those of servers outside the cluster.
+   */
+  private void checkCascade(String replica, String primary) throws IOException {
     Set<String> sourceIds = new HashSet<>();
-    for (String replica : replicas) {
-      for (SqlRow channel : queryClusterChannels(replica)) {
-        if ("Yes".equals(channel.values().get(flavor.translateName("Replica_IO_Running")))) {
-          sourceIds.add(channel.values().get(flavor.translateName("Source_Server_Id")));
-        }
+    for (SqlRow channel : queryClusterChannels(replica)) {
+      if ("Yes".equals(channel.values().get(flavor.translateName("Replica_IO_Running")))) {
+        sourceIds.add(channel.values().get(flavor.translateName("Source_Server_Id")));
       }
     }
-    for (String replica : replicas) {
-      if (sourceIds.contains(queryServerId(replica))) {
-        throw DirectReplication.createCascadeRefusal(replica);
+    if (sourceIds.contains(queryServerId(primary))) {
+      return;
+    }
+    for (String node : listNodes()) {
+      if (sourceIds.contains(queryServerId(node))) {
+        throw DirectReplication.createCascadeRefusal(node);
       }
+    }
+    // A receiver reports the ID 0 until it has read that of its source.
+    if (sourceIds.stream().allMatch("0"::equals)) {
+      throw new IOException(replica + " is still connecting to its source");
     }
   }
 

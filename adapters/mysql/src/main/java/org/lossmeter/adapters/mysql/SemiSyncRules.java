@@ -111,9 +111,13 @@ record SemiSyncRules(Map<String, ServerVariables> nodes, List<String> primaries)
   }
 
   long countConfirmingReplicas(String primary) {
+    return listConfirmingReplicas(primary).size();
+  }
+
+  List<String> listConfirmingReplicas(String primary) {
     return nodes.keySet().stream()
         .filter(node -> !node.equals(primary) && isConfirming(node))
-        .count();
+        .toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.lossmeter.adapters.mysql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.lossmeter.adapters.mysql.MysqlStatements.runWithRetries;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_1;
 import static org.lossmeter.adapters.testkit.ServerCluster.NODE_2;
@@ -42,6 +43,17 @@ class AttachedCascadeTest {
         "SELECT COUNT(*) FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%'";
     MysqlStatements.waitUntil(() -> !MysqlStatements.queryText(cluster, NODE_2, query).equals("0"));
 
+    cluster.awaitAttachRefusal("database-2 has a replica of its own", login);
+
+    // The receiver of NODE_2 keeps its semi-sync session, so the primary counts one session, and
+    // NODE_3 is the one confirming replica. A session that a moved replica left has that effect
+    // too.
+    String flag = type.equals("mysql") ? "replica" : "slave";
+    MysqlStatements.executeStatements(
+        cluster, NODE_2, "SET GLOBAL rpl_semi_sync_%s_enabled = OFF".formatted(flag));
+    assertThat(
+            MysqlStatements.runQuery(cluster, NODE_1, SemiSyncStatus::queryStatus).replicaCount())
+        .isPositive();
     cluster.awaitAttachRefusal("database-2 has a replica of its own", login);
   }
 }

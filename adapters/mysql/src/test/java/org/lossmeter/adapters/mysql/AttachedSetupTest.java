@@ -88,7 +88,15 @@ class AttachedSetupTest {
     runWithRetries(
         () -> executeStatements(NODE_3, "SET sql_log_bin = 0", "ALTER TABLE orders ADD token INT"));
     executeStatements(NODE_1, "ALTER TABLE orders ADD token INT COMMENT 'hunter2'");
-    waitUntil(() -> queryApplierError(NODE_3).equals("1060"));
+    // The applier reports its error before its thread has ended.
+    Flavor flavor = type.equals("mysql") ? new MysqlFlavor() : new MariadbFlavor();
+    waitUntil(
+        () ->
+            !MysqlStatements.runQuery(
+                cluster,
+                NODE_3,
+                session ->
+                    ReplicationState.isApplying(flavor.queryChannels(session).get(0), flavor)));
     assertThatThrownBy(this::attachCluster)
         .isInstanceOf(PermanentSetupException.class)
         .hasMessageContaining("database-3: not replicating. The applier stopped with error 1060")
