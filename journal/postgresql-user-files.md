@@ -35,7 +35,7 @@ Standby names are identity. Giving each standby the user's `application_name` wo
 manager's process, so each node's list is translated instead, and no promotion changes it. Names that no node claims stand for that node's
 standbys. Assigning them from the first node on was wrong: with one named standby, the promoted node waited for the dead
 primary and acknowledged nothing. They now start after the node itself. That still happens when the dead node is the next one
-(1 of 3 rounds), and such a round is inconclusive.
+(1 of 3 rounds), and such a round is inconclusive. The first node [now comes last](bugs/promoted-standby-awaits-first-primary.md), so a first round is not affected.
 
 ## What the vendor's defaults broke
 

@@ -79,12 +79,17 @@ record StandbyNames(String method, int count, List<String> names) {
   }
 
   /**
-   * Starts after {@code primary}, so that a promoted standby does not wait for the node that it
-   * replaced.
+   * Starts after {@code primary} and ends with the first node, so that whichever standby is
+   * promoted first does not wait for the node that it replaced.
    */
   private Queue<String> listUnnamedStandbys(String primary, Map<String, String> userNames) {
     List<String> nodes = new ArrayList<>(userNames.keySet());
+    String firstNode = nodes.get(0);
     Collections.rotate(nodes, -nodes.indexOf(primary));
+    if (!primary.equals(firstNode)) {
+      nodes.remove(firstNode);
+      nodes.add(firstNode);
+    }
     Queue<String> standbys = new ArrayDeque<>();
     for (String node : nodes.subList(1, nodes.size())) {
       String userName = Objects.requireNonNull(userNames.get(node));

@@ -20,6 +20,8 @@ class StandbyNamesTest {
           """
       FIRST 1 (db2, db3)  | x x x | n1 | FIRST 1 ("n2", "n3")
       db2                 | x x x | n2 | FIRST 1 ("n3")
+      db2                 | x x x | n3 | FIRST 1 ("n2")
+      FIRST 1 (db2, db3)  | x x x | n3 | FIRST 1 ("n2", "n1")
       any 2(*)            | x x x | n1 | ANY 2 ("*")
       2 (C, "b")          | a b c | n1 | FIRST 2 ("n3", "n2")
       ANY 1 (misspelt, c) | a b c | n1 | ANY 1 ("misspelt", "n3")
