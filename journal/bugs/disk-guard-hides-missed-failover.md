@@ -22,6 +22,8 @@ The guard still assumes the mean rate of growth. A needless stop now costs only 
 
 **Tests.** `DiskGuardTest` runs a real coordinator, and fails if the guard has its grace period again. Also `CancellationTest`, `TrialQueueTest.limitsInterruptionsThatKeepNoRound` and `limitsOnlyInterruptionsThatAreNotContinued`. These three test new methods, so they were not run without the fix.
 
+With the fix, the tester's two campaigns (one run each) kept `no_primary`, ran one attempt and answered "not yet", although the guard fired.
+
 **Cost.** A disk can fill during a hanging round. The attempt then ends as `harness_failed`, and uses a rerun unless it is continued.
 
 **Unchanged.** A signal and `--deadline` keep their 2 to 3 minutes. With a longer `failover.deadline`, they can still cut a hanging round, which counts among the `uncounted_faults`.
