@@ -21,6 +21,7 @@ final class EffectivePlans {
     return switch (key) {
       case "/database/group_commit_interval" -> hasBuiltinDatabase(first.planned());
       case "/failover/toggle_semi_sync" -> reportsSemiSync(first) || reportsSemiSync(second);
+      case "/failover/promotion" -> !"2".equals(first.planned().settings().get("/database/nodes"));
       default -> true;
     };
   }

@@ -216,9 +216,21 @@ public final class Fingerprints {
         first.settings().getOrDefault(ServerObservation.APPLICATION_DIGEST, List.of()).stream()
             .anyMatch(digests::contains);
     List<CommitContract> contracts = second.commitContracts();
-    return first.commitContracts().equals(contracts)
-        || removeApplications(first.commitContracts())
-            .equals(sameProgram ? removeApplications(contracts) : contracts);
+    if (contracts.stream().allMatch(contract -> contract.application() == null)) {
+      return removeApplications(first.commitContracts()).equals(contracts);
+    }
+    List<CommitContract> firstShared = removeProbeOptions(first.commitContracts());
+    List<CommitContract> secondShared = removeProbeOptions(contracts);
+    return firstShared.equals(secondShared)
+        || (sameProgram
+            && removeApplications(firstShared).equals(removeApplications(secondShared)));
+  }
+
+  /** An application handles its own timeouts and retries. */
+  private static List<CommitContract> removeProbeOptions(List<CommitContract> contracts) {
+    return contracts.stream()
+        .map(contract -> contract.withCancelsOnTimeout(false).withRetryCount(0))
+        .toList();
   }
 
   private static boolean mayMatchPlans(Fingerprint first, Fingerprint second) {
@@ -288,11 +300,17 @@ public final class Fingerprints {
 
   /** Without a commit contract, the replication shows whether the clients waited for replicas. */
   private static boolean mayMatchClients(Fingerprint first, Fingerprint second) {
-    return agreeOnSharedKeys(
-            first.planned().clientSettings(), second.planned().clientSettings(), key -> true)
+    return agreeOnSharedKeys(reduceClients(first), reduceClients(second), key -> true)
         && (first.replication() == null
             || second.replication() == null
             || first.replication().equals(second.replication()));
+  }
+
+  /** A commit contract shows only whether any client cancels. */
+  private static Map<String, String> reduceClients(Fingerprint fingerprint) {
+    Map<String, String> settings = new TreeMap<>(fingerprint.planned().clientSettings());
+    settings.replace("/load/on_timeout", "both", "cancel");
+    return settings;
   }
 
   private static Map<String, List<String>> listValues(ServerSummary servers) {

@@ -64,6 +64,8 @@ class FingerprintTest {
       'database': {'nodes': 3}, 'replication': {'mode': '%s'}       | sync   | semi-sync | YES
       'database': {'nodes': 2}, 'replication': {'mode': '%s'}       | sync   | semi-sync | NOT_YET
       'database': {'nodes': 3}, 'replication': {%s}                 | 'mode': 'sync' | 'mode': 'semi-sync', 'wait_count': 2 | NOT_YET
+      'database': {'nodes': 2}, 'failover': {'manager': 'builtin', 'promotion': '%s'} | most-received | first-reachable | NOT_YET
+      'database': {'nodes': 3}, 'failover': {'manager': 'builtin', 'promotion': '%s'} | most-received | first-reachable | YES
       'load': {'retries': %s}                                       | 0      | 3      | YES
       """)
   void lossBlocksAnotherNameUnlessASettingOfTheSystemDiffers(
@@ -209,10 +211,11 @@ class FingerprintTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"close,NOT_YET", "cancel,YES"})
-  void unobservedLossMatchesOnlyThePlannedClients(String losingAction, Answer expected) {
+  @CsvSource({"close,close,NOT_YET", "close,cancel,YES", "cancel,both,NOT_YET"})
+  void unobservedLossMatchesOnlyThePlannedClients(
+      String cleanAction, String losingAction, Answer expected) {
     String template = "{'load': {'on_timeout': '%s'}}";
-    pool.useSettings(template.formatted("close")).addCleanTrial();
+    pool.useSettings(template.formatted(cleanAction)).addCleanTrial();
     pool.useSettings(template.formatted(losingAction));
     addOtherProfile(FingerprintTest::loseUnobserved).assertResult(LOSS, expected);
   }
@@ -281,6 +284,23 @@ class FingerprintTest {
               attempt.onlyApplicationLoss = true;
             })
         .assertResult(LOSS, expected);
+  }
+
+  @Test
+  void applicationsOwnLossIgnoresWhatTheProbesDoOnATimeout() {
+    pool.useSettings(FILES)
+        .addTrial(
+            attempt ->
+                attempt.servers =
+                    attempt.servers.withCommitContracts(
+                        List.of(new CommitContract(null, null, true, 3, "orders"))));
+    addOtherProfile(
+            attempt -> {
+              observeApplication(attempt, "orders");
+              attempt.loseWrites();
+              attempt.onlyApplicationLoss = true;
+            })
+        .assertResult(LOSS, Answer.NOT_YET);
   }
 
   private static void observeProgram(Attempt attempt, String application, String digest) {

@@ -101,7 +101,7 @@ public final class StateDirectory {
                   own -> own.planDigest().equals(stored.planDigest()) && own.isNewerThan(stored))
               .map(stored::mergeWith)
               .orElse(stored);
-    } catch (IOException | InvalidPathException unknownDirectory) {
+    } catch (IOException | InvalidPathException | UsageException unreadable) {
       return stored;
     }
     return merged.findings().equals(stored.findings())

@@ -65,6 +65,16 @@ class EarlierFindingsTest extends SimulatedCampaignFixture {
   }
 
   @Test
+  void damagedManifestOfAnotherOutputDirectoryBlocksNothing() throws Exception {
+    fixture.writeCampaign(1, 0, LOAD);
+    runCleanCampaign("sunday");
+    runCleanCampaign("monday");
+    Files.writeString(directory.resolve("sunday/manifest.json"), "{");
+
+    assertThat(readReport(0, "monday", "--require=yes").at("/scope/known_losses")).isEmpty();
+  }
+
+  @Test
   void campaignWithoutAnInventoryNeedsAWritableStateDirectory() throws Exception {
     fixture.writeCampaign(1, 0, LOAD);
     // A directory in place of the temporary file makes the write fail, even for root.
