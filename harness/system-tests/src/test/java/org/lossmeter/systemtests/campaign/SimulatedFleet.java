@@ -232,9 +232,15 @@ final class SimulatedFleet implements AutoCloseable {
 
   private void startControllerOnce(AttemptPlan plan, AgentApi service) {
     // The proxy delegates equals to its service.
-    if (services.get(plan.getProcess("controller").agent()).equals(service)) {
+    if (getService(plan.getProcess("controller").agent()).equals(service)) {
       controllers.add(
-          new SimulatedController(plan, services::get, directory.resolve(plan.attemptId())));
+          new SimulatedController(plan, this::getService, directory.resolve(plan.attemptId())));
     }
+  }
+
+  /** A plan may name an agent by any address of its host. */
+  private AgentApi getService(Endpoint agent) {
+    return services.get(
+        listAgents().stream().filter(own -> own.port() == agent.port()).findFirst().orElseThrow());
   }
 }
